@@ -2,6 +2,7 @@
 
 Peers differ as phones do: example counts are log-normal (sigma 1), losses differ by 30%, and a peer with more examples
 has a lower loss. A third each of the departures are `leave`, `suspend` and uninstalls, and as many peers join.
+Bytes are all that a peer sends, so the cost of metrics is the difference from a run with `--names 0`.
 """
 
 import argparse
@@ -14,16 +15,19 @@ import statistics
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from dataclasses import astuple
 
 import numpy as np
 
 from pushsum.cluster import Cluster
-from pushsum.fleet import metrics
+from pushsum.metrics.schedule import MIN_WINDOW_ROUNDS
 from pushsum.testing.nat_lab.lab import NatLab
 from pushsum.testing.nat_lab.presets import list_kinds
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
 
 SLOWDOWN = 10
+# A window finishes one window after its end, or two after a fault.
+FINISH_WINDOW_COUNT = 2
 
 
 class SimulatedFleet:
@@ -36,7 +40,7 @@ class SimulatedFleet:
             full_parameter_count=options.parameters,
             seed=options.seed,
             slow_fraction=1 / SLOWDOWN,
-            warmup_rounds=2 * metrics.MIN_WINDOW_ROUNDS - 1,
+            warmup_rounds=2 * MIN_WINDOW_ROUNDS - 1,
             churn_per_hour=options.churn_per_hour,
             churn_rounds=count_rounds(options),
             **nat if options.nat else {},
@@ -126,7 +130,7 @@ def is_slow(index):
 
 
 def count_rounds(options):
-    return (options.windows + metrics.MIXING_WINDOW_COUNT) * metrics.MIN_WINDOW_ROUNDS
+    return (options.windows + FINISH_WINDOW_COUNT) * MIN_WINDOW_ROUNDS
 
 
 def record_round(fleet, options, index, swarm_round):
@@ -143,7 +147,7 @@ def record_round(fleet, options, index, swarm_round):
 
 def measure_fleet(fleet, options):
     rng, live = random.Random(options.seed), list(range(options.peers))
-    first_round = math.ceil(fleet.get_round() / metrics.MIN_WINDOW_ROUNDS - 1e-9) * metrics.MIN_WINDOW_ROUNDS
+    first_round = math.ceil(fleet.get_round() / MIN_WINDOW_ROUNDS - 1e-9) * MIN_WINDOW_ROUNDS
     churn_rate, churn_count = options.churn_per_hour * options.peers * fleet.period_s / 3600, 0
     totals, expected, statuses = np.zeros(2), {}, []
     for swarm_round in range(first_round, first_round + count_rounds(options)):
@@ -157,27 +161,33 @@ def measure_fleet(fleet, options):
             live.append(options.peers + churn_count)
             fleet.add_peer(live[-1])
             churn_count += 1
-        if (swarm_round + 1) % metrics.MIN_WINDOW_ROUNDS == 0:
+        if (swarm_round + 1) % MIN_WINDOW_ROUNDS == 0:
             fleet.wait_for_round(swarm_round + 0.95)
             statuses.append(dict(zip(live, fleet.map_peers(fleet.get_status, live), strict=True)))
             fraction = statistics.fmean(each.is_current for each in statuses[-1].values())
-            expected[swarm_round + 1], totals = (totals[0] / totals[1], len(live), fraction), np.zeros(2)
+            expected[swarm_round + 1], totals = (totals[0] / totals[1], totals[1], len(live), fraction), np.zeros(2)
     fleet.wait_for_round(first_round + count_rounds(options) + 0.2)
     expected = dict(list(expected.items())[: options.windows])
     errors = [
-        np.abs(np.array([each.metrics["loss0"].mean, each.peer_count, each.current_fraction]) / values - 1)
+        np.abs(np.array([*astuple(each.metrics["loss0"]), each.peer_count, each.current_fraction]) / values - 1)
         for result in fleet.read_metrics(live)
         for each in result.windows
         if (values := expected.get(each.end_round_index)) and "loss0" in each.metrics
     ]
-    # In the last window, two earlier ones are mixing.
     byte_counts = [
-        (status.counters.get("metrics_bytes_sent", 0) - statuses[-2][index].counters.get("metrics_bytes_sent", 0))
-        / metrics.MIN_WINDOW_ROUNDS
+        (status.counters["bytes_sent"] - statuses[0][index].counters["bytes_sent"])
+        / (len(statuses) - 1)
+        / MIN_WINDOW_ROUNDS
         for index, status in statuses[-1].items()
-        if index in statuses[-2]
+        if index in statuses[0]
     ]
-    columns = dict(zip(("mean_error", "peer_count_error", "current_error"), np.transpose(errors), strict=False))
+    columns = dict(
+        zip(
+            ("mean_error", "example_count_error", "peer_count_error", "current_error"),
+            np.transpose(errors),
+            strict=False,
+        )
+    )
     return {
         "departure_count": churn_count,
         "reported_fraction": round(len(errors) / len(live) / options.windows, 4),
@@ -186,7 +196,8 @@ def measure_fleet(fleet, options):
 
 
 def summarize_values(values):
-    return {"median": round(float(np.median(values)), 5), "max": round(float(np.max(values)), 5)}
+    functions = {"median": np.median, "mean": np.mean, "max": np.max}
+    return {name: float(f"{function(values):.4g}") for name, function in functions.items()}
 
 
 def main():

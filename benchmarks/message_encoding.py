@@ -8,20 +8,21 @@ import time
 import timeit
 
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
-from pushsum.testing.simulator.traffic import list_payloads
 from pushsum.wire.messages import MESSAGE_SERIALIZER
 
 PEER_COUNT, PARAMETER_COUNT, ROUND_COUNT, REPEAT_COUNT = 64, 1024, 6, 7
 
 
 def record_messages():
+    """Return the messages, and the total size of the model data in them."""
     swarm, messages = create_swarm(ConvergenceConfig(peer_count=PEER_COUNT, parameter_count=PARAMETER_COUNT)), []
     swarm.network.intercept = lambda sender, receiver, message: messages.append(message) or message
     for _ in range(ROUND_COUNT):
         for name in swarm.devices:
             swarm.submit_update(name)
         swarm.run_rounds(1)
-    return messages
+    payloads = [each for message in messages for each in swarm.traffic.list_payloads(message)]
+    return messages, sum(size for kind, size in payloads if kind != "control")
 
 
 def measure_cpu_us(function, values):
@@ -31,9 +32,9 @@ def measure_cpu_us(function, values):
 
 
 def main():
-    messages = record_messages()
+    messages, payload_bytes = record_messages()
     frames = [b"".join(MESSAGE_SERIALIZER.encode(message)) for message in messages]
-    control_bytes = sum(map(len, frames)) - sum(size for message in messages for _, size in list_payloads(message))
+    control_bytes = sum(map(len, frames)) - payload_bytes
     figures = {
         "message_count": len(messages),
         "control_bytes_per_peer_round": round(control_bytes / PEER_COUNT / ROUND_COUNT),

@@ -10,52 +10,39 @@ import numpy as np
 import pytest
 from numpy.typing import NDArray
 
+from pushsum.accounts.records import ReplicaRecord
+from pushsum.accounts.sums import Lane
 from pushsum.base.arrays import Array, Buffer
-from pushsum.codec.updates import LoggedUpdate
-from pushsum.ledger.channels import Channel
-from pushsum.ledger.lineage import Lineage, LineageEntry
-from pushsum.ledger.records import Location, Record
-from pushsum.ledger.shares import Block, Contact, Share, ShareKind
+from pushsum.base.contacts import Contact
+from pushsum.base.documents import DocumentKind
+from pushsum.core.state import ShareRecord
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.tensors.schema import TensorSchema
-from pushsum.wire.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, DepartureNotice, Message, UnknownMessage
+from pushsum.wire.messages import MAX_HEADER_SIZE_BYTES, MESSAGE_SERIALIZER, Message, Shuffle, UnknownMessage
 from tests.fuzzing import fuzz_parser, limit_memory
 
 # In the order of their tags. Append new members; any other change is a new format.
 MEMBER_NAMES = {
     Message: """
-        Hello ModelDescription Ping Progress ForkCheckReply Activation DepartureNotice Shuffle JoinRecord Delivery
-        Acknowledgment LocateRequest LocateReply MemberReport CoordinatorReport Redirect OwnerReport SyncRequest
-        GossipOffer GossipDecline GossipMean GossipRefinement EstimateRequest EstimateReply AuditRequest AuditReply
-        Addresses DialBackRequest RouteRequest RouteReply IntroductionRequest Introduction LeaveGroup
-        ForwardedDelivery PieceInventory PieceRequest PieceReply UploadOffer UploadInvitation MaskedUpload
-        UploadOutcome
-        ExportRequest ExportReply MetricShare MetricNames MetricsRequest MetricsReply UnknownMessage
-        ReleaseRequest ReleaseReply PairOffer PairReply Keepalive KeepaliveReply DocumentInventory DocumentDelivery
-        DistanceReport RebaseRequest RebaseReply NewerEstimateRequest NewerEstimateReply
-        IdleRequest IdleReply MetricHandover MetricHandoverReply JoinCopies
-        CheckpointReport RecoveryRequest RecoveryReply
-        FlowOffer FlowOfferRefusal FlowInvitation MaskedFlows RecoveredSum RecoveredSumAcknowledgment
-        MissedPublishRequest MissedPublishReply""",
-    Record: """
-        Started Activated RestartConfirmed Adopted UpdateSaved PendingMerged PendingSummed SumReleased StripeRebased
-        StripePublished MembersCounted ShareCommitted PendingCommitted ShareCredited MassResumed SharesAcknowledged
-        OutboxRedirected OutboxArchived OutboxRestored OutboxExpired RecordsExpired RolledBack PeerObserved
-        SequenceObserved JoinsReplicated JoinCopied SavedContacts SavedClock Left LateMassNoted
-        GenerationAnnounced PieceSaved GenerationSwitched UploadCommitted UploadUnsealed BatchSummed UploadRefunded
-        PrivateBitCleared
-        PublicationNoted ProvisionalWeightSet ProvisionalMassReleased LineageArchived PartnerAdded
-        SavedDistance SavedRebases TrailingEstimateMoved CheckpointSaved RoundPeriodChanged FormIdSaved
-        PrivateBitSet ForkObserved SharesReversed GapFilled ConnectedSinceSet RecoveredParts""",
-    Share: "MassShare PublishShare WeightShare RecordsShare StagedShare",
-    Block: "CodedBlock RawBlock",
-    LoggedUpdate: "SparseVector CodedUpdate",
+        UnknownMessage PeerHello ModelDescription Ping Progress PeerDeparture Shuffle Addresses DialBackRequest
+        Keepalive KeepaliveReply RouteRequest RouteReply IntroductionRequest Introduction DocumentInventory
+        DocumentDelivery PieceInventory PieceCall EstimateRequest EstimateReply AuditRequest AuditReply
+        ExportRequest ExportReply NeighborReport Renewal JoinList OfferList CallRequest CallReply CallPoll CallStatus
+        CallRelease CallReleaseReply ChunkRequest ChunkReply MetricsNotice MetricsRequest MetricsReply NoticeList
+        NoticeDigest NoticeRequest UpgradeHandover UpgradeHandoverReply ReferralRequest Referrals""",
+    ShareRecord: """
+        ReplicaChanged JoinSaved ReceiptIssued CheckpointSaved SavedContacts SavedClock DirectoryIdentity
+        CopyDetected SwarmLeft StepPending StepSettled DownloadStarted PieceSaved DownloadFinished UpgradeChanged
+        MetricIdsSent""",
+    ReplicaRecord: """
+        ContributionAdded EntrySealed SlotsAdded EntryAdded BlockApplied BlockReplicated AccountInstalled
+        JoinsMerged PeerIdReplaced JoinAdopted GenerationStarted StepSaved StepDropped StepBlockApplied
+        StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved""",
 }
 VALIDATED_VALUES = {
-    Lineage: Lineage(1, 0, (LineageEntry(1, 2, 3),)),
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),
 }
-for_each_union = pytest.mark.parametrize("union", MEMBER_NAMES, ids=["message", "record", "share", "block", "update"])
+for_each_union = pytest.mark.parametrize("union", MEMBER_NAMES, ids=["message", "record", "replica record"])
 
 
 @dataclasses.dataclass
@@ -95,7 +82,7 @@ def create_value(annotation, rng):
         return tuple(create_value(each, rng) for each in arguments)
     if annotation in VALIDATED_VALUES:
         return VALIDATED_VALUES[annotation]
-    if dataclasses.is_dataclass(annotation) or annotation is Channel:
+    if dataclasses.is_dataclass(annotation) or hasattr(annotation, "_fields"):
         return annotation(**{name: create_value(each, rng) for name, each in typing.get_type_hints(annotation).items()})
     if isinstance(annotation, enum.EnumType):
         return rng.choice(list(annotation))
@@ -117,15 +104,14 @@ def test_every_member_has_its_pinned_tag_and_round_trips(union):
 
 
 def test_enum_values_are_pinned():
-    assert [Location(value).name for value in range(3)] == ["PENDING", "SUM", "ESTIMATE"]
-    assert [ShareKind(value).name for value in range(6)] == [
-        "UPLOAD",
+    assert [lane.name for lane in sorted(Lane, key=lambda lane: lane.value)] == [
+        "MODEL",
         "UPDATE",
-        "COARSE_UPDATE",
-        "GOSSIP",
-        "RETURN",
-        "SUM",
+        "STEP",
+        "METRIC",
+        "SHARED_MODEL",
     ]
+    assert [DocumentKind(value).name for value in range(3)] == ["REVOCATION_LIST", "SETTINGS", "GENERATION"]
 
 
 def test_layout_is_pinned_and_a_shared_buffer_is_written_once():
@@ -148,7 +134,10 @@ def test_appended_fields_are_ignored_in_remote_data_and_refused_in_stored_data()
 @pytest.mark.parametrize(
     ("header", "expected_message"),
     [
-        (b'[[6,[[1,2,"a:1",null,{"new":[]}],7,null,false,0,"new"]],[3]]', DepartureNotice(Contact(1, 2, "a:1"), 7)),
+        (
+            b'[[6,[[[[1,2,"a:1",null,{"new":[]}],7]],true,false,0]],[3]]',
+            Shuffle(((Contact(1, 2, "a:1"), 7),), True, False),
+        ),
         (b'[[9999,[0,"new"]],[3]]', UnknownMessage()),
     ],
 )
@@ -159,11 +148,12 @@ def test_message_of_a_later_release_decodes(header, expected_message):
 
 @pytest.mark.parametrize(
     "header",
-    [b"[[9,[[1,2],1,[[99,[]]],0.0,0]],[]]", b"[[9,[[1,2,3],1,[],0.0,0]],[]]", b"[[-1,[]],[]]", b'[["new",[]],[]]'],
-    ids=["unknown share", "longer tuple", "negative tag", "string tag"],
+    [b"[[16,[99,0]],[0]]   ", b"[[6,[[[[1,2,null],7,8]],true,false]],[]]", b"[[-1,[]],[]]", b'[["new",[]],[]]'],
+    ids=["unknown enumeration value", "longer tuple", "negative tag", "string tag"],
 )
 def test_extension_that_is_not_safe_to_ignore_is_refused(header):
-    assert MESSAGE_SERIALIZER.decode(build_frame(b"[[9,[[1,2],1,[],0.0,0]],[]]")).channel == (1, 2)
+    assert MESSAGE_SERIALIZER.decode(build_frame(b"[[6,[[[[1,2,null],7]],true,false]],[]]")).contacts[0][1] == 7
+    assert MESSAGE_SERIALIZER.decode(build_frame(b"[[16,[2,0]],[0]]    ")).kind is DocumentKind.GENERATION
     with pytest.raises(DecodeError):
         MESSAGE_SERIALIZER.decode(build_frame(header))
 
@@ -178,8 +168,8 @@ def test_extension_that_is_not_safe_to_ignore_is_refused(header):
         *((Array, value) for value in (np.ones(2, "i4"), np.ones(2, ">f8"), np.ones((2, 2)), np.ones(4)[::2])),
         *((Buffer, value) for value in ("text", memoryview(np.ones(2)))),
         (Sample, Sample(5, b"")),
-        (Location, ShareKind.RETURN),
-        (Share, Sample("a", b"")),
+        (DocumentKind, Lane.METRIC),
+        (Message, Sample("a", b"")),
     ],
 )
 def test_nothing_is_written_that_could_not_be_read(annotation, value):

@@ -4,13 +4,27 @@ import pytest
 
 from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, format_settings, parse_settings, parse_toml, read_toml
 from pushsum.errors import InvalidInputError
-from pushsum.settings import SwarmSettings
+from pushsum.settings import SwarmSettings, decode_setting_values
 from tests.fuzzing import fuzz_parser, limit_memory
 
 
 @pytest.mark.parametrize("settings", [SwarmSettings(), SwarmSettings(round_period_s=1e-05, max_update_norm=1e22)])
 def test_settings_round_trip(settings):
     assert parse_settings(tomllib.loads(format_settings(settings)), "test") == settings
+
+
+@pytest.mark.parametrize(
+    ("stored", "expected"),
+    [
+        ({"mixing": "groups", "group_size": 3, "share_encoding": "float32", "budget_bytes_per_parameter": 1.0}, {}),
+        ({"coarse_step_ratio": 1.2, "relay_bytes_per_parameter": 16.0}, {}),
+        ({"coarse_step_ratio": 1.2, "relay_bytes_per_parameter": 8.0}, {"relay_bytes_per_parameter": 8.0}),
+        ({"coarse_step_ratio": 0.0001, "relay_bytes_per_parameter": 16.0}, {"relay_bytes_per_parameter": 16.0}),
+        ({"mixing": "pairs", "group_size": 48}, {"mixing": "pairs"}),
+    ],
+)
+def test_settings_of_earlier_releases_load_from_toml_and_from_documents(stored, expected):
+    assert parse_settings(stored, "test") == decode_setting_values(stored) == SwarmSettings(**expected)
 
 
 @pytest.mark.parametrize("newline", ["\n", "\r\n", "\r"])
@@ -26,6 +40,7 @@ def test_files_from_any_editor_are_read(tmp_path, encoding, newline):
         (b"round_period = 1", "did you mean 'round_period_s'"),
         (b"Round-Period-S = 1", "did you mean 'round_period_s'"),
         (b"[swarm]\nround_period_s = 1", "unknown key 'swarm'; valid keys are"),
+        (b'mixing = "shares"', "mixing must be one of auto, pairs"),
         (b'round_period_s = "1"', "round_period_s must be a positive finite number, got '1'"),
         (b"round_period_s = nan", "round_period_s must be"),
         (b"\nround_period_s = 0,5", "line 2"),

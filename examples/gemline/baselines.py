@@ -1,4 +1,4 @@
-"""Central FedAvg and training alone, each with exactly the local steps that every author took in a swarm run."""
+"""Central FedAvg and training alone, for the authors and the duration of a swarm run."""
 
 import multiprocessing
 import pickle
@@ -48,23 +48,15 @@ def create_pool(task, job_count):
     return multiprocessing.get_context("fork").Pool(job_count)
 
 
-def group_into_rounds(intervals, duration_s):
-    """Return the authors of each FedAvg round.
+def plan_rounds(intervals, author_count, slow_authors, round_count):
+    """Return the authors of each FedAvg round: every fast one, and each slow one as often as it trained in the swarm.
 
-    A round lasts as long as the fast peers' mean update interval. Each author's intervals are spread evenly over the
-    rounds, which favors FedAvg: it sees no long absence, and no round with few participants.
+    That favors FedAvg, which loses no update to churn or to a late publish.
     """
-    times_by_author = defaultdict(list)
-    for time_s, author, is_slow in sorted(intervals):
-        if not is_slow:
-            times_by_author[author].append(time_s)
-    gaps_s = np.concatenate([np.diff(times) for times in times_by_author.values()])
-    # Longer gaps are absences.
-    round_count = round(duration_s / gaps_s[gaps_s < 5 * np.median(gaps_s)].mean())
-    rounds = [[] for _ in range(round_count)]
+    rounds = [[author for author in range(author_count) if author not in slow_authors] for _ in range(round_count)]
     rng = np.random.default_rng(0)
-    for author, count in Counter(author for time_s, author, _ in intervals if time_s <= duration_s).items():
-        for position in (np.arange(count) + rng.random()) / count:
+    for author, count in Counter(author for _, author in intervals if author in slow_authors).items():
+        for position in (np.arange(min(count, round_count)) + rng.random()) / min(count, round_count):
             rounds[int(position * round_count)].append(author)
     return rounds
 

@@ -1,4 +1,4 @@
-"""Compare held-out perplexity on real peers with central FedAvg and with training alone, at equal local steps."""
+"""Compare held-out perplexity on real peers with central FedAvg and with training alone, at equal rounds."""
 
 import os
 
@@ -92,7 +92,7 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
             Cluster(directory, round_period_s=round_period_s, **swarm_settings) as cluster,
         ):
             run = swarm.train(cluster)
-        fedavg_rounds = baselines.group_into_rounds(run.intervals, rounds * round_period_s)
+        fedavg_rounds = baselines.plan_rounds(run.intervals, peer_count, swarm.slow_authors, rounds)
         fedavg_samples = baselines.run_fedavg(pool, job_count, fedavg_rounds, SAMPLE_COUNT)
         alone_losses = baselines.run_alone(pool, fedavg_rounds) if alone else None
     samples = [
@@ -103,16 +103,23 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         {"bytes_per_peer": total_bytes // peer_count, "perplexity": round(float(np.exp(loss)), 2)}
         for total_bytes, loss in fedavg_samples
     ]
+    authors = [author for time_s, author in run.intervals if time_s <= rounds * round_period_s]
+    interval_counts = [authors.count(author) for author in range(peer_count) if author not in swarm.slow_authors]
+    # Only the swarm has a sample at round 0.
+    halfway, halfway_fedavg = samples[len(fedavg) // 2], fedavg[len(fedavg) // 2 - 1]["perplexity"]
     summary = {
         "peer_count": peer_count,
         "median_over_fedavg": round(samples[-1]["median"] / fedavg[-1]["perplexity"], 4),
         "worst_over_fedavg": round(samples[-1]["worst"] / fedavg[-1]["perplexity"], 4),
+        "halfway_median_over_fedavg": round(halfway["median"] / halfway_fedavg, 4),
+        "halfway_worst_over_fedavg": round(halfway["worst"] / halfway_fedavg, 4),
+        "fast_updates_per_round": round(float(np.median(interval_counts)) / rounds, 3),
         "bytes_per_peer_round": (samples[-1]["bytes_per_peer"] - samples[0]["bytes_per_peer"]) // rounds,
         "disk_bytes_per_peer_round": (samples[-1]["disk_bytes_per_peer"] - samples[0]["disk_bytes_per_peer"]) // rounds,
         "max_bytes_per_run": run.max_peer_counters["bytes_sent"],
         "max_disk_bytes_per_run": run.max_peer_counters["disk_bytes_written"],
-        "local_step_count": sum(map(len, fedavg_rounds)) * task.steps_per_update,
-        "fedavg_round_count": len(fedavg_rounds),
+        "local_step_count": len(authors) * task.steps_per_update,
+        "fedavg_local_step_count": sum(map(len, fedavg_rounds)) * task.steps_per_update,
         "counters": run.counters,
         "peer_counters": run.peer_counters[rounds] - run.peer_counters[0],
         "alone": alone_losses and summarize_losses(alone_losses),

@@ -1,7 +1,8 @@
-"""One Gemline phone: an ordinary PyTorch loop, plus the trainer. Stop it at any time; the same command resumes."""
+"""One Gemline phone: a training job for a PyTorch module. Stop it at any time; the same command resumes."""
 
 import math
 import signal
+import threading
 
 import click
 import numpy as np
@@ -12,6 +13,7 @@ import pushsum
 
 AUTHOR_COUNT = 32
 NIGHT_S = 8 * 3600
+STEPS_PER_ROUND = 200
 
 
 @click.command(help=__doc__)
@@ -27,26 +29,34 @@ def main(data_directory, credentials, author, listen, seeds, steps, budget_netwo
     dataset = load_dataset(AUTHOR_COUNT)
     examples = dataset.training_sets[author]
     model = NextWordModel()
-    optimizer = create_optimizer(model)
     rng = np.random.default_rng()
     budget = None
     if budget_network_bytes is not None:
         budget = pushsum.Budget(duration_s=NIGHT_S, network_bytes=budget_network_bytes)
-    with pushsum.TorchTrainer.join(
-        data_directory, model, credentials=credentials, weight=len(examples), listen=listen, seeds=seeds, budget=budget
-    ) as trainer:
-        # The phone is unplugged.
-        signal.signal(signal.SIGTERM, lambda *_: trainer.interrupt())
-        while trainer.step_count < steps and not trainer.is_interrupted:
+
+    def train_round(model, context):
+        first_step = context.user_state.get("step_count", 0)
+        if first_step >= steps:
+            return 0
+        last_step = context.user_state["step_count"] = min(steps, first_step + STEPS_PER_ROUND)
+        optimizer = create_optimizer(model)
+        for _ in range(first_step, last_step):
+            if context.is_interrupted:
+                return 0
             optimizer.zero_grad()
             model.compute_loss(rng.choice(examples, BATCH_SIZE)).backward()
             optimizer.step()
-            trainer.step()
-            if trainer.step_count % 1000 == 0 or trainer.step_count == steps:
-                with torch.no_grad():
-                    perplexity = math.exp(model.compute_loss(dataset.held_out[:4096]))
-                print(f"step {trainer.step_count}: held-out perplexity {perplexity:.1f}", flush=True)
-        trainer.suspend()
+        if last_step % 1000 == 0 or last_step == steps:
+            with torch.no_grad():
+                perplexity = math.exp(model.compute_loss(dataset.held_out[:4096]))
+            print(f"step {last_step}: held-out perplexity {perplexity:.1f}", flush=True)
+        return len(examples)
+
+    # The phone is unplugged.
+    interrupt_event = threading.Event()
+    signal.signal(signal.SIGTERM, lambda *_: interrupt_event.set())
+    options = {"credentials": credentials, "weight": len(examples), "listen": listen, "seeds": seeds, "budget": budget}
+    pushsum.run_training_job(data_directory, model, train_round, interrupt_event=interrupt_event, **options)
 
 
 if __name__ == "__main__":

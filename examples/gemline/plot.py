@@ -25,7 +25,7 @@ def main(result_file, image_path):
         color="C1",
         label="central FedAvg, float16 uploads",
     )
-    title = f"{result['peer_count']} peers, equal local steps"
+    title = f"{result['peer_count']} peers, equal rounds"
     if result["alone"]:
         title += f"; training alone ends at {result['alone']['median']:.0f}"
     axes.set(xlabel="MB sent per peer", ylabel="held-out perplexity", title=title, xlim=(0, None), yscale="log")

@@ -36,7 +36,7 @@ MAX_SETTLED_COUNT = 8
 
 @dataclass
 class SwarmRun:
-    # (seconds since the start, author, is_slow) for each interval of local steps, saved or not.
+    # (seconds since the start, author) for each interval of local steps, saved or not.
     intervals: list = field(default_factory=list)
     # By round: the sums of all peers' counters, and the scores of the phones that were training.
     peer_counters: dict = field(default_factory=dict)
@@ -82,7 +82,7 @@ class Phone(threading.Thread):
             if step_count == self.task.steps_per_update:
                 if self.stop_event.wait(self.is_slow * (SLOWDOWN - 1) * (time.thread_time() - cpu_start_s)):
                     return
-                self.results.put(("interval", (time.monotonic() - self.start_time, self.author, self.is_slow)))
+                self.results.put(("interval", (time.monotonic() - self.start_time, self.author)))
             self.trainer.step()
 
 
@@ -100,7 +100,7 @@ def run_worker(task, settings, commands, results):
             case "score", round_index:
                 for phone in phones.values():
                     if trainer := phone.trainer:
-                        # The members of a group mostly hold identical estimates.
+                        # Peers mostly hold identical estimates.
                         estimate = trainer.mixed_estimate
                         digest = tuple(map(xxhash.xxh3_64_intdigest, estimate.tensors.values()))
                         tensors_by_digest[digest] = estimate.tensors
@@ -241,15 +241,15 @@ class Swarm:
             self.cluster.start_peer(index, model=self.task.initial_tensors, weight=float(np.mean(self.weights)))
         list(self.executor.map(self.start_peer, self.authors))
         if self.scenario == "grown":
-            # Peers that have joined and left have passed their weight on to the others.
+            # Peers that have joined and left still count in the average.
             leavers = list(itertools.islice(self.free_indexes, math.ceil(len(self.authors) / 4)))
             leaver_weight = (WEIGHT_GROWTH - 1) * sum(self.weights) / len(leavers)
 
-            def hand_over_weight(index):
+            def join_and_leave(index):
                 self.cluster.start_peer(index, model=self.task.initial_tensors, weight=leaver_weight)
                 self.cluster.leave_peer(index, timeout_s=100 * self.period_s)
 
-            list(self.executor.map(hand_over_weight, leavers))
+            list(self.executor.map(join_and_leave, leavers))
         list(self.executor.map(self.suspend_phone, self.initially_suspended))
         # Long enough for slow peers to measure that they are slow.
         time.sleep(SLOWDOWN * self.period_s)

@@ -95,6 +95,44 @@ class LstmTask(GemlineTask):
         return torch.optim.AdamW(model.parameters(), learning_rate, fused=True)
 
 
+class TransformerModel(torch.nn.Module):
+    """A dense language model with 5.0M parameters and tied embeddings."""
+
+    VOCABULARY_SIZE = 4096
+    WIDTH = 256
+    LENGTH = 32
+
+    def __init__(self):
+        super().__init__()
+        self.table = torch.nn.Parameter(0.02 * torch.randn(self.VOCABULARY_SIZE, self.WIDTH))
+        self.positions = torch.nn.Parameter(0.02 * torch.randn(self.LENGTH, self.WIDTH))
+        options = {"dropout": 0, "activation": "gelu", "batch_first": True, "norm_first": True, "bias": False}
+        self.layers = torch.nn.ModuleList(
+            torch.nn.TransformerEncoderLayer(self.WIDTH, 4, 1024, **options) for _ in range(5)
+        )
+
+    def compute_loss(self, examples):
+        tokens = torch.from_numpy(examples.astype(np.int64))
+        state = self.table[tokens[:, :-1]] + self.positions
+        mask = torch.nn.Transformer.generate_square_subsequent_mask(self.LENGTH)
+        for layer in self.layers:
+            state = layer(state, mask, is_causal=True)
+        logits = torch.nn.functional.layer_norm(state, (self.WIDTH,)) @ self.table.T
+        return torch.nn.functional.cross_entropy(logits.flatten(0, 1), tokens[:, 1:].flatten())
+
+
+class TransformerTask(LstmTask):
+    """Every step changes every value. Its learning rate was not tuned."""
+
+    model_class = TransformerModel
+    steps_per_update = 8
+    learning_rate = 1e-3
+    batch_size = 4
+    context_length = TransformerModel.LENGTH
+    vocabulary_size = TransformerModel.VOCABULARY_SIZE
+    scored_example_count = 256
+
+
 class SmallTask:
     """The demo's NumPy model with 50k parameters, with SGD."""
 
@@ -122,4 +160,4 @@ class SmallTask:
         )
 
 
-TASKS = {"gemline": GemlineTask, "lstm": LstmTask, "small": SmallTask}
+TASKS = {"gemline": GemlineTask, "lstm": LstmTask, "transformer": TransformerTask, "small": SmallTask}

@@ -1,4 +1,4 @@
-# H156: an uninstalled group kept earlier updates unpublished (open)
+# H156: an uninstalled group kept earlier updates unpublished
 
 **Found by.** The fault search: seed 7000111.
 
@@ -12,3 +12,6 @@ is decided, so the dilution lasts until the stripe has another owner.
 **Test.** `tests/protocol/test_stranded_exchange.py`, expected to fail.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_an_earlier_update_stays_published_after_its_owner_is_uninstalled` in `tests/protocol/test_publication.py`.

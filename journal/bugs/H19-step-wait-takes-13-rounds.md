@@ -1,4 +1,4 @@
-# H19: a wait on a step took 13 to 17 rounds
+# H19: a wait on a step took 13 to 17 rounds (partly open)
 
 **Found.** By a language model's independent check.
 
@@ -22,3 +22,9 @@ After exactly one step of each member, the age of that step's `base` tells idle 
 
 **No fix exists for first steps without `base`.** Members that idle for 16 rounds, step once and stop make the same calls as members that need 16 rounds
 for each step. A short wait for the first exposes a step among the second, which `test_steps_wait_for_members_that_train_slowly` forbids.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. A step that needs a full batch, as on a budget, still waits until enough
+trainers return. See `test_idle_time_before_a_run_does_not_delay_its_last_step` in `tests/protocol/test_exposure.py`.
+
+**Jobs.** [Wake slots](../wake-slots.md) make phones train together, and a job or a `step()` now returns after `budget_timeout_rounds`. Fewer than 8 phones with
+budget left still publish nothing. See `tests/training/test_wake_slots.py`.

@@ -26,7 +26,19 @@ then 0.8 times. Recovery means that all mix, with under 16 handshakes a round.
 
 The reproduction with real processes gave no verdict: on a shared machine, its baseline was overloaded before and after a first version of the fix.
 
-**What remains.** A pause longer than the timeout, with no overload before it, still closes connections. Keeping them open as suspects was
+**On labelled shares.** No regrouping remains, and overload ends within 10 rounds with no further change. One run each:
+
+| Peers | Cause | Handshakes a round: before, rounds 1 to 5 after it, rounds 6 to 10 |
+|---|---|---|
+| 96 real, on two cores, 4 s rounds | 20 rounds beside 16 busy processes | 54, 134, 59 |
+| The same | A restart of 86 | 60, 92, 47 |
+| 40 simulated, on one core | 20 rounds at 6 times its capacity | 6, 20, 9 |
+| The same | A restart of 36 | 6, 38, 3 |
+
+No real peer timed out in rounds 6 to 10. After the restart both cores stayed at 98%, against 67% before, on a machine with a load average of up to 100;
+that run cannot tell the two apart. Random partners alone now cost over 48 handshakes a round, the former limit for recovery, so each run is compared with its own baseline.
+
+**What remains.** A pause longer than the timeout, with no overload before it, still closes connections, except a phone's only direct one for one more timeout. Keeping them open as suspects was
 not built, since messages would then arrive from a peer that counts as failed.
 
 **Test.** `test_handshakes_end_soon_after_processor_contention`. `tests/simulation/test_slow_recovery.py` has an expected failure for pauses.

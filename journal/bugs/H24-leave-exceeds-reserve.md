@@ -1,4 +1,4 @@
-# H24: `leave` does not fit a budget's reserve (partly fixed)
+# H24: `leave` does not fit a budget's reserve
 
 **Found by.** A language model's independent check of the network.
 
@@ -19,3 +19,6 @@ Sending float32 lost 1.3e-11 of the largest mass, where Conservation allows 1e-1
 **Test.** `test_the_reserve_pays_for_a_leave_with_a_large_model`. Its case of 12 bytes a parameter is expected to fail.
 
 **Cost.** Of 200 MB at 5M parameters, 115 MB are released for training instead of 157.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. The test covers 10, 12 and 18 bytes a parameter, but
+not the minimum of 8. See `test_the_reserve_pays_for_a_leave_with_a_large_model` in `tests/peer/test_budget.py`.

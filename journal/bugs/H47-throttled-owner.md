@@ -13,3 +13,5 @@ twice as long each time that it recurs. One pause counts for at most one timeout
 **Test.** `tests/protocol/test_throttled_owner.py`. The case of slow syncs was not rerun.
 
 **Cost.** An owner on an overloaded machine can hand its stripes to a peer that is no faster.
+
+On labelled shares, the rule is [six late rounds in a row](../failover-time.md) (`test_a_throttled_owner_loses_its_stripe_to_a_fast_peer`).

@@ -14,3 +14,6 @@ Summing a channel's shares is unsafe, since the receiver may have credited any p
 **Test.** `test_a_suspend_sends_no_shares_for_departed_peers_beyond_its_limit`.
 
 **Cost.** A peer that returns after that timeout gets such shares only once their holder has resumed, as in release 0.3.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_the_bytes_of_a_suspend_do_not_grow_with_recent_uninstalls` in `tests/protocol/test_absent_peers.py`.

@@ -11,3 +11,6 @@
 **Test.** `test_an_update_is_not_withheld_with_a_heavy_step`, expected to fail.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_an_update_is_published_with_a_step_while_most_peers_are_offline` in `tests/protocol/test_lone_trainer.py`.

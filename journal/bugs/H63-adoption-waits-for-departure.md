@@ -12,3 +12,6 @@
 So is the fault search's fixed seed 28, whose schedule has reached this case since d0ef847. It converges after 64 rounds, against a limit of 60.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone` in `tests/protocol/test_newest_estimate.py`.

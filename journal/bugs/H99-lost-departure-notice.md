@@ -1,4 +1,4 @@
-# H99: the last peer waits if its leaver dies before the notice (not fixable)
+# H99: the last peer waits if its leaver dies before the notice
 
 **Found by.** A language model's independent check of the core under load. Release 0.3 has it too.
 
@@ -11,3 +11,6 @@
 **Test.** `test_the_last_peer_is_current_although_the_departure_notice_was_lost`, expected to fail.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_the_last_peer_is_current_although_the_departure_notice_was_lost` in `tests/protocol/test_last_peer.py`.

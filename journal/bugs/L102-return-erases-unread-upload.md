@@ -36,3 +36,6 @@ An unread one then goes to every former member, which can read it.
 | The owner returns a copied upload whole to its deliverer | Built second. It kept the update, but at 1.33 to 1.42 times, since the parts of uninstalled members entered too. |
 | A copy of a masked upload for the owner or a member | Either would read the update of a member that is only stopped. |
 | Nobody refunds an unread batch | Members that have not compensated it yet would lose their parts, with all disks intact. |
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. The update is still lost if the owner returns with another update of the
+same retried batch. See `test_uploads_that_the_owner_never_read_count_once_during_its_return` in `tests/protocol/test_owner_return.py`.

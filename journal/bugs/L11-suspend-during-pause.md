@@ -36,3 +36,6 @@ never confirms, so a suspend among those always passes its inbox.
 
 A run's first connection costs one sync, and the first suspend after a kill or `close` always passes inboxes. A peer that holds an inherited inbox needs a successor for its suspend, so these inboxes
 collect on peers that never stop.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_a_suspend_keeps_no_upload_whose_owner_has_been_absent_for_the_departure_timeout` in `tests/protocol/test_suspend.py`.

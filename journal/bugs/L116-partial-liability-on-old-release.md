@@ -18,3 +18,6 @@ a copy credits too, which creates weight. Waiting for a 0.4 successor would make
 **Test.** `test_a_successor_without_the_feature_gets_no_partial_liability`. The next test, of the inbox that stays, is expected to fail.
 
 **Cost.** Until such an inbox has passed on, each suspend needs a peer in reach.
+
+**Later fix.** It cannot occur with [labelled shares](../labelled-shares.md). Peers of 0.3 cannot connect. The test has the same faults without them.
+See `test_the_suspend_of_a_killed_owner_strands_no_upload` in `tests/protocol/test_suspend.py`.

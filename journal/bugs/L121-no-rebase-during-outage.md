@@ -18,3 +18,6 @@ which no one peer knows (20 became 32).
 **A failed attempt.** Holders rebased all their weight, and reported that, upon which peers cancelled their provisional mass. But not every
 holder rebases. A language model's check cut off four seeds, of which up to three then did not, and 10 fell to between 4.4 and 8.7 for good. It was undone.
 `test_seeds_rebase_on_ordinary_and_provisional_training_together` is expected to fail.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See `test_returning_seeds_do_not_pull_the_model_back`
+in `tests/training/test_seed_outages.py`.

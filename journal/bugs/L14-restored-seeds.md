@@ -12,6 +12,9 @@
 
 **Cost.** Two appended messages, and one copy of the model. A phone that arrives after the others have published an update is L52.
 
-**Open without trainers.** A language model's check restored three seeds of the phones' weight. Two had no witness and kept their old weight,
+**Open in 0.4 without trainers.** A language model's check restored three seeds of the phones' weight. Two had no witness and kept their old weight,
 and the resumed phones took their model. The trained mass is destroyed then, so only a new update can keep the model. In a swarm with
 a trainer, the seeds' rebase is that update. See `test_outdated_weight_does_not_replace_the_model_of_phones_whose_weight_is_destroyed`.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_outdated_seeds_do_not_replace_the_model_of_phones_whose_last_partner_is_destroyed` in `tests/protocol/test_newest_estimate.py`.

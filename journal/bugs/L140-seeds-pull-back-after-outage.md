@@ -16,7 +16,7 @@ In pairs, a step's distance now includes its magnification, which had limited re
 A language model's check broke a first version. A seed that had adopted erased the training from before that, so a seed now protects its
 progress since the initial model. Under `hold`, its rebase blocked its `leave`, so it does not rebase there.
 
-**Open.** Seeds still pull back if any of the training was provisional ([L121](L121-no-rebase-during-outage.md)). So one of the three schedules
+**Open in 0.4.** Seeds still pull back if any of the training was provisional ([L121](L121-no-rebase-during-outage.md)). So one of the three schedules
 still fails: a night fell from 10 to 7.6. In groups, seed 25 of the search keeps a quarter of its last night, as it did before this fix, and seed 22
 kept half on one build. Their cause is not traced.
 
@@ -27,3 +27,6 @@ kept half on one build. Their cause is not traced.
 **Cost.** Seeds save updates of their own, and keep the blobs of a trainer's peer and of up to 7 rebases. A peer that rebases while it is not stale
 reconnects to its partners. Phones that train on the outdated model before the newer one returns
 are averaged with it, as after a partition.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See `test_outages_over_several_nights_lose_no_training`
+in `tests/training/test_nights.py`.

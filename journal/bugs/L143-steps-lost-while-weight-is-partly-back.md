@@ -1,4 +1,4 @@
-# L143: in pairs, steps count in part while only some of the absent weight is back (open)
+# L143: in pairs, steps count in part while only some of the absent weight is back
 
 **Found by.** A language model's independent check of the trainers, on separate processes. It also occurs at c4a58ef.
 
@@ -14,3 +14,6 @@ That points to the steps' scale, so the larger losses on processes may have a se
 **Test.** `test_steps_count_in_full_while_the_seeds_return`, expected to fail if one seed returns before the steps. It passes if both do.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See `test_steps_count_in_full_while_the_seeds_return`
+in `tests/training/test_seed_outages.py`.

@@ -1,4 +1,4 @@
-# L152: a dormant peer's `suspend` dropped its metrics (partly fixed)
+# L152: a dormant peer's `suspend` dropped its metrics
 
 **Found by.** A language model's independent check of the clients.
 
@@ -13,5 +13,8 @@ dormant peer, and neither does a peer whose reserve is spent, since that would e
 
 **Cost.** Such a `suspend` sends handshakes from the reserve. It took up to 0.5 s in 60 simulated runs, and waits up to 2 s if offline.
 
-**What remains.** An independent check found that the values are still lost in `leave`, and after a reopening while dormant. Neither is traced.
+**Later.** An independent check found that the values were still lost in `leave`, and after a reopening while dormant. Neither was traced.
 It also found that the dial made an offline `suspend(timeout_s=1)` time out. Under 4 s, the peer now drops the values instead.
+
+**Later fix.** With [metrics in batches](../metrics-in-batches.md), every stop takes one path, and a peer that wakes opens the present window.
+The test now covers `suspend`, `leave` and resuming, each also after a reopening.

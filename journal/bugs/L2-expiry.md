@@ -24,3 +24,6 @@ credits. See `test_a_share_settles_on_a_channel_in_which_release_3_has_expired_a
 A sender that passes such an outbox on marks it with `may_have_expired_gap`, so that its successor fills the gap
 (`test_a_successor_fills_the_gap_of_a_leaver`). Release 0.3 neither sets nor forwards that mark. Without it a successor
 must wait, since the missing shares may be on another disk. A 0.3 peer forwards the same bytes in both cases, and filling that gap would delete those shares.
+
+**Later fix.** It cannot occur with [labelled shares](../labelled-shares.md). Channels are gone, and no entry expires. The test has the same faults
+without 0.3 peers. See `test_an_upload_outlasts_the_restarts_of_its_owner` in `tests/protocol/test_pending_updates.py`.

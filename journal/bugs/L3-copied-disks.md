@@ -21,3 +21,7 @@
 **Test.** `tests/protocol/test_forfeited_shares.py`. `tests/protocol/test_copied_disk_limits.py` shows the four remaining cases.
 
 **Cost.** That of L13, and one more restart blob. After a restore that was detected late, those shares stay in doubt with the overwritten disk.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. An unnoticed snapshot restore behind a partition can fork or overlap an
+account, which loses final updates. An update that is submitted again after a restore applies twice. See
+`test_a_copy_that_is_destroyed_before_it_meets_a_witness_leaves_no_surplus` in `tests/protocol/test_copied_disks.py`.

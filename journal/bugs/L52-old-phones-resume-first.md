@@ -15,3 +15,6 @@
 **A second copy.** A coordinator that had copied the more trained estimate copied the old one back from a former member, whose last report
 was from before its provisional updates. A peer with provisional mass now copies from no weightless peer with less training.
 `test_the_training_of_a_copied_estimate_cancels_no_later_provisional_step` showed it.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_resumed_phones_in_pairs_continue_from_the_model_with_more_training` in `tests/protocol/test_newest_estimate.py`.

@@ -1,4 +1,4 @@
-# L60: a second fault leaves a lost owner's sums partly unrecovered (partly open)
+# L60: a second fault leaves a lost owner's sums partly unrecovered
 
 **Found by.** The tests of the fix for [L1](L1-lost-owner.md).
 
@@ -22,3 +22,6 @@ Saving the shares was not built. A member that restarts misses the batch, so a l
 `test_a_member_that_restarts_before_the_recovery_loses_no_update` is expected to fail.
 
 **Cost.** That of [W100](W100-compensation-absent.md), a record type and a field of `RecordsShare`. Each member writes its part of the owner's stripes once more.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_an_author_that_stops_during_the_failover_loses_no_update` in `tests/protocol/test_stopped_owner.py`.

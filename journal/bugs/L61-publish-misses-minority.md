@@ -1,4 +1,4 @@
-# L61: a lost owner's publish that has missed a minority loses their parts (partly open)
+# L61: a lost owner's publish that has missed a minority loses their parts
 
 **Found by.** A language model's independent check of the fix for [L1](L1-lost-owner.md).
 
@@ -15,3 +15,7 @@ The first recovery reverted such a publish everywhere, which erased the publishe
 **Test.** `test_a_publish_that_has_missed_members_loses_no_update[1]`. `test_a_long_backlog_of_publishes_loses_no_update` is expected to fail.
 
 **Cost.** One request after a failure.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_a_block_that_has_missed_peers_loses_no_update` in `tests/protocol/test_stopped_owner.py` and
+`test_a_stopped_peer_gets_a_published_update_although_the_owner_is_uninstalled` in `tests/protocol/test_stopped_owner.py`.

@@ -11,3 +11,6 @@
 **Test.** `test_a_phone_that_is_uninstalled_without_a_handover_takes_no_updates_of_other_phones`, expected to fail.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_the_life_cycle_of_phones_does_not_move_the_estimate` in `tests/protocol/test_returning_peers.py`.

@@ -45,9 +45,13 @@ See `tests/training/test_rebase_directions.py`. With this change, the peak memor
 processes. A peer now saves a rounded snapshot when it loses a partner, and protects the progress since each of up to four (`node/estimate_history.py`).
 That costs one more blob write at most every 8 rounds. On a noisy quadratic problem, a rebase still covered 99% of the difference, and 69% once that was mostly noise.
 
-**Open, after these attempts.** A dense step from the round or two before that loss is noticed, or from the 8 rounds after another snapshot, counts as common. Of one such step, 32% was kept.
+**Open in 0.4, after these attempts.** A dense step from the round or two before that loss is noticed, or from the 8 rounds after another snapshot, counts as common. Of one such step, 32% was kept.
 If the other side trains further in nearly the same direction, a rebase takes its values: of a dense component that only this side had, 3% was kept. Adding the other side's change since the snapshot would keep it, but repeats the steps if that side has them after all, and the values cannot tell which. See `test_a_rebase_keeps_the_dense_training_of_a_partition_whose_sides_share_a_direction`. The pull of stale weight in flight, such as a deferred share in pairs, is not cancelled.
 
 **Light, stale seeds.** A language model's check found that the whole gap to their older estimate counted as a pull, so killed phones skipped their rebase
 and 20 fell to 10. Weighting that gap on the returning peer did not help. The seeds now rebase instead ([L140](L140-seeds-pull-back-after-outage.md)).
 See `test_light_stale_seeds_do_not_cancel_the_lead`.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. The sides now merge to their weighted average, not to
+their sum. See `test_a_side_that_stopped_before_the_heal_keeps_its_share` in `tests/training/test_partitions.py` and
+`test_a_late_adopter_keeps_its_side_of_the_training` in `tests/training/test_partitions.py`.

@@ -17,3 +17,6 @@ and submits in a thread pool must therefore pass `base` or `generation`.
 **Why an added layer has no fix.** A swarm that averages `a` with `b` frozen or excluded, and one whose model has only `a`, have the same
 export. The checkpoint with `a` and `b` is the same file too. `publish` is promised to accept it for the first swarm, so it cannot
 refuse it for the second. An application with the added layer then gets an error that names it.
+
+**Later fix.** That reasoning kept a promise that was the fault. `publish` now needs `--omit`, and an update that names no generation and follows
+no read is for generation 0 (`tests/cli/test_fleet_commands.py`). No case is open.

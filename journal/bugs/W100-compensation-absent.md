@@ -31,3 +31,7 @@ owner returns within the 30 rounds. The feature has a new bit, so a peer with th
 | Copies of a member's compensation | A refund is credited on the member's side, so both copies would be refunded. |
 | The collector commits the negative of the whole sum to the owner, and others keep copies | The owner has divided its sum before a copy finds it, so the two enter in different groups. |
 | A member compensates an unacknowledged upload alone, since the owner has most likely not read it | Built first. If only the acknowledgment was lost, the bug remained: a search found 1.97 times. Adding it to the sum is wrong only until the refunds have mixed. |
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. It counts once. A leaver's successor can still read it, and now every
+entry that is not final. See `test_a_retried_update_counts_once_whatever_its_author_does_before_the_owner_returns` in
+`tests/protocol/test_stopped_owner.py`.

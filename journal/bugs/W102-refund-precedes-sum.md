@@ -1,4 +1,4 @@
-# W102: a recovered update can count negatively while its owner returns (partly open)
+# W102: a recovered update can count negatively while its owner returns
 
 **Found by.** The tests of the fix for [L1](L1-lost-owner.md), which caused it, and a language model's independent check.
 
@@ -18,3 +18,6 @@ One case of `test_uploads_that_the_owner_never_read_do_not_count_twice_during_it
 and `test_each_update_counts_once_throughout_the_return_of_its_owner`.
 
 **Cost.** What a recovered owner's parts add, such as its own update, enters one round later.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See L102 for the loss that remains. See
+`test_uploads_that_the_owner_never_read_count_once_during_its_return` in `tests/protocol/test_owner_return.py`.

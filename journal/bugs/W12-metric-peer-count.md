@@ -20,3 +20,8 @@ had already been shared. Saving ids at each call would instead ignore the retry 
 `test_mass_that_has_drained_is_not_reported`. The figures are from `benchmarks/fleet_metrics.py --nat --churn-per-hour 2 --seed 1`.
 
 **Cost.** Memory for up to 10,000 ids. Behind NAT, a fifth of the results are fetched instead of computed.
+
+**Later fix.** A `Client` generates the id, and reuses it after a call without a response (`tests/peer/test_local_api.py`).
+
+With [metrics in batches](../metrics-in-batches.md), the peer count is an exact sum (`tests/metrics/test_faults.py`). The ids are now a log record, which is synced when their values are sent, and
+not a file that a clean stop writes. A retry after a crash therefore counts only if the value was lost (`test_a_retry_after_a_restart_counts_only_if_the_value_was_lost`).

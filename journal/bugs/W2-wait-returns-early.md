@@ -14,7 +14,7 @@ A rollback also writes off the updates in the peer's own sum, since the original
 
 An owner of another group that stopped with its gossiped sum diluted the update, to 0.03 in one run. Its gossip partner now reports that, if their unconfirmed exchange was for an eighth of the connected weight. Its members' earlier updates then wait until that sum has returned or been recovered. Without the threshold, every group of a large swarm would always have such a partner.
 
-**Still open.**
+**Open in 0.4.**
 
 - The weight that has mixed an update is absent, and new peers have joined (seeds 3000081, 4000180, 4000310). The connected peers' average then lacks the update, and Convergence requires that average. Shares are anonymous sums, so the peer cannot read its coefficient, and a resumed phone sees the same as after any other rebase. The oracle exempts this only for a marker that has been served.
 - A restored owner answers for a sum that it has lost. Seed 4100017 appears to be this.
@@ -36,3 +36,7 @@ An owner of another group that stopped with its gossiped sum diluted the update,
 - A language model's check showed the first open case with no join: two seeds were down in turn while the phone was suspended. It has an expected failure
   in `test_absent_peers.py`. Of 1,475 seeds from 7000000 at c4a58ef, 7000713, 7001168 and 7001516 are a weightless peer's rebase, and 7000680 and 7001416 unequal groups.
   A lower training distance shows that the new estimate lacks something, but nothing shows when it has come back, so a wait on that evidence could not end.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_a_published_update_stays_when_its_author_returns_to_a_seed_that_has_never_had_it` in `tests/protocol/test_absent_peers.py` and
+`test_the_wait_of_a_restored_owner_that_reaches_one_peer_returns_the_whole_update` in `tests/protocol/test_copied_disks.py`.

@@ -1,4 +1,4 @@
-# W202: a recovery makes the gossiped update of its owner count negatively (open)
+# W202: a recovery makes the gossiped update of its owner count negatively
 
 **Found by.** CI, in seeds 0 and 1 of the rollout test. The fix for [W100](W100-compensation-absent.md) caused it.
 
@@ -12,3 +12,6 @@ batch has both. That passed the test below and both seeds, for 4 more bytes for 
 fixed seed of the fault search and the bound on an owner's backlog. They were not traced, so the attempt is not included.
 
 **Test.** `tests/protocol/test_recovered_gossip.py` and `test_every_update_of_a_rollout_reaches_the_average_and_the_split_ends`, expected to fail in those cases.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_no_update_counts_negatively_after_an_owner_with_its_own_update_has_stopped` in `tests/protocol/test_stopped_owner.py`.

@@ -16,3 +16,10 @@ steps count too much, once. As in [W27](W27-step-divided-by-idle-peers.md), a re
 `test_step_weights_that_grow_together_without_an_announcement_give_the_mean` is expected to fail.
 
 **Cost.** A last field of `UpdateSaved` and of the snapshot.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. First steps in different blocks still count too much if their peers
+announced a far lower `step_weight`. See `test_step_weights_that_grow_together_without_an_announcement_give_the_mean` in
+`tests/protocol/test_step_mean.py`.
+
+**Last fix.** The divisor [corrects such announcements](../training-on-labelled-shares.md#the-trainer) by the growth of the steps that it has seen. See
+`test_staggered_first_steps_give_the_mean_although_their_announcements_were_far_too_low` in `tests/training/test_cohorts.py`.

@@ -1,4 +1,4 @@
-# W231: an owner's wait returns while its publish to a lost member is undelivered (open)
+# W231: an owner's wait returns while its publish to a lost member is undelivered
 
 **Found by.** The fault search: seed 5 at 52718f4.
 
@@ -11,3 +11,6 @@
 **Test.** `tests/protocol/test_dropped_members.py`, expected to fail.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_the_wait_of_a_light_owner_returns_its_whole_update_although_its_block_is_undelivered` in `tests/protocol/test_interrupted_updates.py`.

@@ -11,3 +11,6 @@
 **Test.** `test_a_heavy_adopter_does_not_make_a_magnified_update_permanent`, as an expected failure.
 
 **Cost.** None.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_a_heavy_adopter_does_not_make_a_magnified_update_permanent` in `tests/protocol/test_pairwise.py`.

@@ -16,3 +16,6 @@ A later top-up would add more than `receipt.scale * delta`. Counting only peers 
 
 **Test.** `test_idle_peers_do_not_divide_a_step_after_a_pause`, and as an expected failure `test_idle_peers_do_not_divide_the_first_step`,
 in `tests/protocol/test_step_mean.py`.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_idle_peers_divide_neither_the_first_step_nor_one_after_a_pause` in `tests/protocol/test_step_mean.py`.

@@ -8,7 +8,7 @@
 
 **Fix.** A publish makes it late, so the owner withholds the mean until it has averaged with the dominant weight.
 
-**Still open.** That wait ends after 30 rounds, and the test below then reads 1.33 again. No later rule can help. By then the
+**Open in 0.4.** That wait ends after 30 rounds, and the test below then reads 1.33 again. No later rule can help. By then the
 connected peers' mass over their weight has that factor. If the dominant peer was uninstalled, this is their target, which Convergence
 requires within 60 rounds. If it is only cut off, Same model forbids it, and they cannot tell the two apart. A longer wait only
 chooses the other promise. This does not rule out preventing the state, for example by counting a member only from its summed upload.
@@ -24,3 +24,6 @@ A handover also skips the wait for former owners. No run has shown a magnificati
 `test_late_mass_is_not_magnified_while_the_dominant_peer_stays_away` is expected to fail.
 
 **Cost.** More publishes are withheld in groups that are lighter than the heaviest peer.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_the_update_of_a_dominant_peer_is_neither_magnified_nor_negative` in `tests/protocol/test_heavy_peers.py`.

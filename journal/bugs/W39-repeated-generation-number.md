@@ -21,3 +21,5 @@ and one that is over an hour ahead of a peer's clock is ignored.
 
 A peer of release 0.3 sends no digests, so it still mixes with another generation of its number.
 Only its upgrade can end that: two such peers decide by the number alone, whatever newer peers send them.
+
+**Later fix.** It cannot occur with [labelled shares](../labelled-shares.md). Peers of 0.3 cannot connect, so its test is deleted.

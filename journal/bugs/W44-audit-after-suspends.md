@@ -21,3 +21,6 @@ Its messages also changed seed 6 of the fault search into a failing run: a wait 
 
 **Cost.** The message `JoinCopies`. A public peer sends all its joins, and a phone those of its present run plus 256.
 Peers keep more joins, at most one for each peer that ever joined.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_an_audit_reports_no_mismatch_if_a_peer_stops_as_soon_as_it_has_passed_the_average_on` in `tests/protocol/test_audits.py`.

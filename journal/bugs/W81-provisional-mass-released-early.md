@@ -11,3 +11,6 @@
 **Test.** `test_weight_that_returns_in_parts_magnifies_no_update`, `test_the_weight_of_new_peers_does_not_repeat_the_updates_that_they_adopted`, `test_the_weight_of_a_suspended_new_peer_does_not_repeat_the_updates_that_it_adopted`.
 
 **Cost.** Provisional weight lasts longer, and no peer rebases on a provisional estimate. If the weight never returns, mass that no trainer has saved stays on a disk for good. Still open: new peers with 90% of the weight release the mass in a swarm of several groups, or of over 32 peers in pairs. No peer knows the whole swarm's weight there, and the returned weight may be anywhere. Inherited mass that a timeout has released can count up to twice until the rest of the weight returns. `test_new_peers_release_no_mass_in_a_swarm_of_several_groups` is expected to fail.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_the_weight_of_a_new_peer_does_not_repeat_the_updates_that_it_adopted` in `tests/protocol/test_returning_peers.py`.

@@ -16,3 +16,6 @@ The excess is at most the steps of the 2 or 3 rounds before the timeout, and fur
 and the peers see the same updates in both cases. That would erase saved steps.
 
 **Test.** An expected failure in `tests/training/test_rebase.py`.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) close the cases that were open in 0.4. See
+`test_training_to_one_optimum_on_both_sides_does_not_overshoot` in `tests/training/test_partitions.py`.

@@ -20,9 +20,6 @@ from pushsum.errors import (
 )
 
 if TYPE_CHECKING:
-    from pushsum.fleet.metrics_results import FleetMetrics as FleetMetrics
-    from pushsum.fleet.metrics_results import MetricsWindow as MetricsWindow
-    from pushsum.fleet.metrics_results import MetricValue as MetricValue
     from pushsum.fleet.signed_settings import SignedSettings as SignedSettings
     from pushsum.health import Health as Health
     from pushsum.health import describe_health as describe_health
@@ -31,6 +28,9 @@ if TYPE_CHECKING:
     from pushsum.identity.authority import sign_settings as sign_settings
     from pushsum.identity.certificate_requests import create_certificate_request as create_certificate_request
     from pushsum.identity.installation import install_certificate as install_certificate
+    from pushsum.metrics.results import FleetMetrics as FleetMetrics
+    from pushsum.metrics.results import MetricsWindow as MetricsWindow
+    from pushsum.metrics.results import MetricValue as MetricValue
     from pushsum.network.shaping import Shaping as Shaping
     from pushsum.peer.client import Client as Client
     from pushsum.peer.holdings import read_holdings as read_holdings
@@ -43,10 +43,14 @@ if TYPE_CHECKING:
     from pushsum.results import Estimate as Estimate
     from pushsum.results import Holdings as Holdings
     from pushsum.results import JoinReceipt as JoinReceipt
-    from pushsum.results import Rebase as Rebase
     from pushsum.results import Receipt as Receipt
     from pushsum.results import Status as Status
     from pushsum.training.jax import JaxTrainer as JaxTrainer
+    from pushsum.training.job import JobEndReason as JobEndReason
+    from pushsum.training.job import JobResult as JobResult
+    from pushsum.training.job import run_training_job as run_training_job
+    from pushsum.training.job_round import RoundContext as RoundContext
+    from pushsum.training.job_schedule import WakeSchedule as WakeSchedule
     from pushsum.training.lightning import LightningCallback as LightningCallback
     from pushsum.training.settings import TrainerSettings as TrainerSettings
     from pushsum.training.torch import TorchTrainer as TorchTrainer
@@ -67,20 +71,21 @@ _LAZY_MODULES = {
     "Client": "pushsum.peer.client",
     "Peer": "pushsum.peer.peer",
     "PeerInterface": "pushsum.peer.interface",
+    "RoundContext": "pushsum.training.job_round",
     "Shaping": "pushsum.network.shaping",
     "SignedSettings": "pushsum.fleet.signed_settings",
     "Trainer": "pushsum.training.trainer",
     "TrainerSettings": "pushsum.training.settings",
+    "WakeSchedule": "pushsum.training.job_schedule",
     "create_certificate_request": "pushsum.identity.certificate_requests",
     "install_certificate": "pushsum.identity.installation",
     "read_holdings": "pushsum.peer.holdings",
     **dict.fromkeys(("sign_certificate_request", "sign_generation", "sign_settings"), "pushsum.identity.authority"),
-    **dict.fromkeys(
-        ("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Rebase", "Receipt", "Status"), "pushsum.results"
-    ),
-    **dict.fromkeys(("FleetMetrics", "MetricsWindow", "MetricValue"), "pushsum.fleet.metrics_results"),
+    **dict.fromkeys(("AuditReport", "Estimate", "Holdings", "JoinReceipt", "Receipt", "Status"), "pushsum.results"),
+    **dict.fromkeys(("FleetMetrics", "MetricsWindow", "MetricValue"), "pushsum.metrics.results"),
     **dict.fromkeys(("Health", "describe_health"), "pushsum.health"),
     **dict.fromkeys(("fetch_estimate", "fetch_fleet_metrics"), "pushsum.peer.remote"),
+    **dict.fromkeys(("JobEndReason", "JobResult", "run_training_job"), "pushsum.training.job"),
     **_OPTIONAL_MODULES,
 }
 

@@ -4,22 +4,6 @@ from dataclasses import dataclass
 
 from pushsum.results import Status
 
-# By `Status.wait_reason`.
-WAIT_DESCRIPTIONS = {
-    "no_group": "mixing waits for a group",
-    "syncing": "mixing waits for new members to sync",
-    "missing_weight": "uploads wait for missing weight",
-    "former_owner": "an upload waits for a former owner",
-    "regrouping": "gossip waits for a new coordinator",
-    "stale": "gossip waits for a current group",
-    "paused": "gossip and publishes wait after a pause",
-    "new_member": "gossip waits for a member's previous group",
-    "correction": "gossip waits for a member's difference from the estimate",
-    "owner_change": "gossip waits for the previous owner's sum",
-    "late_mass": "a publish waits for late mass to spread",
-    "heavy_share": "a share waits for missing weight",
-}
-
 
 @dataclass(frozen=True, slots=True)
 class Health:
@@ -28,7 +12,7 @@ class Health:
     # "current", or "not current: " and the cause.
     estimate: str
     network: str
-    group: str
+    swarm: str
     last_publish: str
     # None if the peer has no budget.
     budget: str | None
@@ -40,20 +24,12 @@ def describe_health(status: Status) -> Health:
     network += f"{format_count(status.connection_count, 'connection')}, {status.relayed_connection_count} relayed"
     if status.incompatible_version is not None:
         network += f"; the fleet is split: {_describe_split(status.protocol_version, status.incompatible_version)}"
-    group = "none yet"
-    if status.group_id is not None:
-        group = f"{status.group_id}, {format_count(status.group_size, 'member')}; "
-        group += f"this peer owns {format_count(status.owned_stripe_count, 'stripe')}"
-    if status.wait_reason is not None:
-        group += f"; {WAIT_DESCRIPTIONS.get(status.wait_reason, status.wait_reason)}"
-    if status.wait_remaining_s is not None:
-        group += f" (up to {status.wait_remaining_s:,.1f} s)"
     estimate = _describe_estimate(status)
     if status.generation or status.pending_generation:
         estimate += f"; generation {status.generation}"
     if status.pending_generation:
         estimate += f", downloading {status.pending_generation}"
-    return Health(estimate, network, group, _describe_publish(status), _describe_budget(status))
+    return Health(estimate, network, _describe_swarm(status), _describe_publish(status), _describe_budget(status))
 
 
 def format_count(count: int, noun: str) -> str:
@@ -61,8 +37,6 @@ def format_count(count: int, noun: str) -> str:
 
 
 def _describe_estimate(status: Status) -> str:
-    if status.is_current and status.is_waiting_for_weight:
-        return "current, but its own updates wait for missing weight"
     if status.credentials_error:
         return f"not mixing: {status.credentials_error}"
     if status.is_current:
@@ -76,11 +50,16 @@ def _describe_estimate(status: Status) -> str:
         return "not current: waiting for an estimate to adopt"
     if status.pending_generation:
         return "not current: the model has been replaced"
-    if status.phase == "frozen":
-        return "not current: its last group has not confirmed the restart"
     if status.is_stale:
         return f"not current: no publish within {status.staleness_limit_rounds} rounds"
-    return "not current: waiting for its group to publish"
+    return "not current: catching up with the swarm, or waiting for its join to be published"
+
+
+def _describe_swarm(status: Status) -> str:
+    swarm = format_count(status.member_count, "member")
+    if status.trainer_count:
+        swarm += f", {format_count(status.trainer_count, 'trainer')}"
+    return f"{swarm}; this peer owns {format_count(status.owned_stripe_count, 'stripe')}"
 
 
 def _describe_split(version: int, other_version: int) -> str:
@@ -96,19 +75,19 @@ def _describe_publish(status: Status) -> str:
     publish = f"{status.rounds_since_mix * status.round_period_s:.1f} s ago" if has_published else "none yet"
     if status.phase == "active" and (pending_count := status.update_count - status.mixed_update_index):
         publish += f"; {format_count(pending_count, 'update')} not known to be published"
-    if status.in_doubt_update_count:
-        publish += f"; {format_count(status.in_doubt_update_count, 'update')} in doubt until an absent peer returns"
-    if status.is_waiting_for_weight:
-        publish += "; the group has too little weight to take updates"
-    if status.is_withholding_mass:
-        publish += "; some mass is withheld until absent weight returns"
+    if status.is_waiting_for_batch:
+        publish += "; waiting for enough updates to mask"
     return publish
 
 
 def _describe_budget(status: Status) -> str | None:
     if status.budget_remaining_s is None:
         return None
-    remaining_bytes = {"send": status.budget_remaining_network_bytes, "write": status.budget_remaining_disk_bytes}
+    remaining_bytes = {
+        "send": status.budget_remaining_network_bytes,
+        "receive": status.budget_remaining_download_bytes,
+        "write": status.budget_remaining_disk_bytes,
+    }
     parts = [f"{count / 1e6:.1f} MB to {verb}" for verb, count in remaining_bytes.items() if count is not None]
     state = "spent; " if status.is_budget_spent else "throttled; " if status.is_throttled else ""
     return f"{state}{', '.join(parts)} and {status.budget_remaining_s:.0f} s remain"

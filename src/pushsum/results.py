@@ -19,27 +19,24 @@ class Estimate:
 
 @dataclass(frozen=True, slots=True)
 class Receipt:
-    """Proof that an update is on disk. The peer's contribution grew by `scale * delta`."""
+    """Proof that an update is on disk. The peer's contribution grew by `scale * delta`.
+
+    `scale` and `is_final` change as the update spreads, and `get_receipt` has their present values. All receipts of one
+    update are equal.
+    """
 
     update_id: str
     # 1 for the peer's first update, 2 for the next, and so on.
     update_index: int
     round_index: int
-    # 1.0 unless the update was submitted with `as_step=True`.
-    scale: float
+    # 1.0 unless the update was submitted with `as_step=True`. A step has its expected scale until it is published, then
+    # the real one, or 0.0 if it was dropped as stale.
+    scale: float = field(compare=False)
     digest: str
     # The update counts only until the swarm leaves this generation.
     generation: int = 0
-
-
-@dataclass(frozen=True, slots=True)
-class Rebase:
-    """An update that the peer has saved by itself after a long absence. See `PeerInterface.configure_rebase`."""
-
-    delta: Tensors
-    receipt: Receipt
-    # Whether it only takes back a part of the previous rebase, which a late share has made redundant.
-    is_correction: bool
+    # Whether the update stays in the average even if this peer's disk is destroyed.
+    is_final: bool = field(default=False, compare=False, metadata={"is_serialized": False})
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,7 +51,7 @@ class JoinReceipt:
 
 @dataclass(frozen=True, slots=True)
 class Holdings:
-    """Everything that one data directory holds, pending and owed mass included."""
+    """The mass and weight that data directories hold, with the updates that are not yet published."""
 
     mass: Tensors
     weight: float
@@ -68,7 +65,7 @@ class Status:
 
     peer_id: str
     address: str | None
-    # One of "joining", "frozen", "active", "suspending", "suspended", "dormant", "leaving" and "left".
+    # One of "joining", "active", "suspending", "suspended", "dormant", "leaving" and "left".
     phase: str
     round_index: int
     round_period_s: float
@@ -78,9 +75,9 @@ class Status:
     is_leaf: bool
     parameter_count: int
     joined_weight: float
+    # `joined_weight` from the join until the peer leaves, else 0.
     weight: float
-    owed_weight: float
-    # The mean weight that the members of the peer's group hold.
+    # The mean weight of all joins that it knows of.
     mean_partner_weight: float
     join_copy_count: int
     update_count: int
@@ -89,8 +86,6 @@ class Status:
     rounds_since_mix: float
     # How often this data directory turned out to be an old copy.
     rollback_count: int
-    staged_share_count: int
-    unacknowledged_share_count: int
     contact_count: int
     connection_count: int
     # Why the last connection was refused (another swarm, schema or protocol version), if one was.
@@ -104,11 +99,10 @@ class Status:
     relay_count: int = 0
     # Equal on all connected peers, however late they joined. It never decreases.
     swarm_round_index: int = 0
-    group_id: str | None = None
-    group_size: int = 0
+    # The peers that are known to have joined and have not left, online or not, this one included.
+    member_count: int = 0
+    # The stripes whose account it owns at this instant.
     owned_stripe_count: int = 0
-    # Its group has too little weight to take its updates, which stay pending.
-    is_waiting_for_weight: bool = False
     generation: int = 0
     # A later generation whose model the peer is downloading.
     pending_generation: int | None = None
@@ -126,22 +120,19 @@ class Status:
     incompatible_version: int | None = None
     # Addresses that it does not dial, because an incompatible peer answered there.
     incompatible_contact_count: int = 0
-    # Each stripe of the updates up to this index is published or in doubt.
+    # Equal to `mixed_update_index`.
     settled_update_index: int = 0
-    # The updates of which a former owner may still hold a stripe, or which are withheld for missing weight.
-    in_doubt_update_count: int = 0
-    # A share or a publish waits for absent weight. New updates do not wait for it.
-    is_withholding_mass: bool = False
     # Why its own certificate is revoked or has expired, or None.
     credentials_error: str | None = None
-    # Why some of its mixing waits, such as "late_mass", or None. docs/operations.md lists the values.
-    wait_reason: str | None = None
-    # The time by which that wait ends unless its cause recurs, or None if it has no timeout.
-    wait_remaining_s: float | None = None
-    # The updates that `get_rebase` has yet to return. None if the peer runs a release that does not rebase.
-    unacknowledged_rebase_count: int | None = None
-    # An update is pending until an owner has enough offers for a masked batch.
+    # An update is pending until enough peers offer one for a masked batch.
     is_waiting_for_batch: bool = False
+    # The peers that have ever saved a step and have not left.
+    trainer_count: int = 0
+    # Whether the estimate has a published step of this generation. From then on, no joined model counts.
+    has_trained: bool = False
+    budget_remaining_download_bytes: int | None = None
+    # While a step is lent to a batch of slow trainers, the last update that is published or lent. Otherwise 0.
+    lent_update_index: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -150,17 +141,12 @@ class AuditReport:
 
     peer_count: int
     joined_weight: float
-    # Weight on the audited disks or in flight between them, less `owed_weight`.
+    # What the audited peers that have not left say of themselves.
     live_weight: float
     # Derived from the audited disks' records of everyone else, never as joined minus live.
     departed_weight: float
-    in_flight_weight: float
-    # Committed and not yet credited. A group's stripes count here, although they carry mass without weight.
-    in_flight_share_count: int
-    # Shares that are unsettled with a disk outside the audit. They are part of `departed_weight`.
-    in_doubt_weight: float
-    in_doubt_share_count: int
-    owed_weight: float
+    # What the estimates are divided by, read from the accounts instead of the joins. It lacks unpublished joins.
+    averaged_weight: float
     # |joined - live - departed|
     weight_error: float
     mismatches: tuple[str, ...]

@@ -8,6 +8,7 @@ Both directions check every value against its annotation, so nothing is written 
 
 A tag is the member's index in its union. Renaming anything, appending a member to a union, or appending a field that
 has a default therefore keeps the format. Disk format 1 used class names as tags, which still decode.
+A last field with the metadata `{"is_serialized": False}` is omitted, and decodes as its default.
 
 Remote data may come from a later release, so fields after a dataclass's last known one are ignored there. In stored
 data they are an error, since the next snapshot would drop them.
@@ -32,7 +33,7 @@ from numpy.typing import NDArray
 from pushsum.base.arrays import Buffer
 
 T = TypeVar("T")
-# id(buffer) -> (index, buffer). A publish is in every member's outbox, and must be written once.
+# id(buffer) -> (index, buffer). A buffer that a value names several times is written once.
 _Buffers = dict[int, tuple[int, Buffer]]
 _Encoder = Callable[[Any, _Buffers], Any]
 _Decoder = Callable[[Any, list[memoryview]], Any]
@@ -155,7 +156,7 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
     if issubclass(annotation, tuple):
         members = tuple(typing.get_type_hints(annotation).values())
         return _compile_product(members, len(members), partial(_check_length, len(members)), annotation, is_remote)
-    fields = dataclasses.fields(annotation)
+    fields = [field for field in dataclasses.fields(annotation) if field.metadata.get("is_serialized", True)]
     names = [field.name for field in fields]
     required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
     hints = typing.get_type_hints(annotation)

@@ -106,3 +106,7 @@ def test_enrollment_and_renewal_with_a_device_held_key(swarm, run_command, tmp_p
             content = (tmp_path / path).read_bytes()
             assert "key" in run_command(*arguments, "-o", path, exit_code=1)["message"]
             assert (tmp_path / path).read_bytes() == content
+
+
+def test_init_takes_the_former_name_of_the_default_mixing(run_command, tmp_path):
+    assert run_command("init", tmp_path / "swarm", "--mixing", "groups")["settings"]["mixing"] == "auto"

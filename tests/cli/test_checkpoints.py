@@ -22,7 +22,7 @@ def test_a_checkpoint_is_published_and_exported_exactly(
     old_path, new_path = save_checkpoint(old_module, tmp_path / "old"), save_checkpoint(new_module, tmp_path / "new")
     assert json.loads(process.stdout.readline())["pid"]
 
-    run_command("publish", swarm.directory, new_path, "--socket", "data.sock")
+    run_command("publish", swarm.directory, new_path, "--socket", "data.sock", *["--omit=0"] * (kind == "frozen"))
     estimate = pushsum.Client("data.sock").wait_for_estimate()
     np.testing.assert_equal(estimate.tensors, pushsum.TorchTrainer.get_shared_tensors(new_module))
 

@@ -119,7 +119,7 @@ def test_a_checkpoint_is_converted_offline_and_a_mismatch_is_not_signed(start_pe
         safetensors.numpy.save_file({"module.w": values} | others, "checkpoint")
         assert message in run_command(*arguments, exit_code=1)["message"]
     safetensors.numpy.save_file({"module.w": np.full(2, 5, np.float16)} | others, "checkpoint")
-    result = run_command(*arguments)
+    result = run_command(*arguments, "--omit", "mask")
     assert (result["number"], result["source_names"], result["omitted_names"]) == (1, {"w": "module.w"}, ["mask"])
     Client("data.sock").install_generation((tmp_path / result["path"]).read_bytes())
     np.testing.assert_equal(Client("data.sock").wait_for_estimate().tensors, {"w": [5, 5], "steps": 7})
@@ -129,3 +129,18 @@ def test_publish_reports_a_peer_that_cannot_pass_the_generation_on_yet(start_pee
     start_peer()
     result = CliRunner().invoke(main, ["publish", str(swarm.directory), "model", "--socket", "data.sock"])
     assert result.exit_code == 0 and "has no connection" in result.output
+
+
+def test_an_update_that_names_no_generation_is_refused_after_a_publish_and_a_restart(start_peer, run_command, swarm):
+    process = start_peer()
+    receipt = run_command("submit", "data.sock", "model", "--update-id", "saved")
+    run_command("publish", swarm.directory, "model", "--socket", "data.sock")
+    process.kill()
+    process.wait()
+    start_peer()
+    assert run_command("submit", "data.sock", "model", "--update-id", "saved") == receipt
+    arguments = ("submit", "data.sock", "model", "--update-id", "new")
+    assert "names no generation" in run_command(*arguments, exit_code=1)["message"]
+    with httpx.Client(transport=httpx.HTTPTransport(uds="data.sock")) as client, open("model", "rb") as file:
+        assert client.post("http://localhost/v1/updates?update_id=new", content=file.read()).status_code == 409
+    assert run_command(*arguments, "--generation", 1)["generation"] == 1

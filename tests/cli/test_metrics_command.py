@@ -14,7 +14,7 @@ from pushsum import Client, Peer
 from pushsum.cli.main import main
 from pushsum.cli.metrics import build_view
 from pushsum.peer.metrics import format_fleet_metrics
-from tests.fleet.metrics_support import MARKUP_NAMES, create_fleet_metrics
+from tests.metrics.support import MARKUP_NAMES, create_fleet_metrics
 from tests.peer.support import create_model
 
 

@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import sys
+from dataclasses import replace
 
 import httpx
 import ml_dtypes
@@ -13,6 +14,7 @@ import pytest
 import safetensors.numpy
 
 from pushsum import Client, PeerUnavailableError, read_holdings
+from pushsum.peer.holdings import read_ledger_report
 from tests.peer.support import wait_until
 
 
@@ -40,7 +42,7 @@ def test_two_peers_average_and_hand_over(start_peer, run_command, credentials_pa
     process, second = start_peer("second", "--seed", first["address"], model={"a": np.full(4, 4, np.float32)})
     safetensors.numpy.save_file({"a": np.full(4, 4.0)}, tmp_path / "delta")
     submit_arguments = ("submit", second["socket_path"], tmp_path / "delta", "--update-id", "one")
-    assert run_command(*submit_arguments) == run_command(*submit_arguments)
+    assert run_command(*submit_arguments) | {"is_final": True} == run_command(*submit_arguments) | {"is_final": True}
     wait_until(lambda: np.allclose(Client(first["socket_path"]).get_estimate().tensors["a"], 2, rtol=1e-4))
     assert run_command("export", first["socket_path"], tmp_path / "estimate", "--wait")["is_current"]
     np.testing.assert_allclose(safetensors.numpy.load_file(tmp_path / "estimate")["a"], 2, rtol=1e-3)
@@ -56,7 +58,9 @@ def test_two_peers_average_and_hand_over(start_peer, run_command, credentials_pa
     process, _ = start_peer("second")
     run_command("leave", second["socket_path"])
     assert process.wait() == 0
-    assert run_command("status", first["socket_path"])["weight"] == 4
+    report = run_command("audit", *network_options)
+    assert [report[f"{name}_weight"] for name in ("joined", "live", "departed", "averaged")] == [4, 3, 1, 4]
+    np.testing.assert_allclose(Client(first["socket_path"]).get_estimate().tensors["a"], 2, rtol=1e-4)
     assert "cannot leave" in run_command("leave", first["socket_path"], "--timeout-s", 0.2, exit_code=1)["message"]
 
 
@@ -143,13 +147,17 @@ def test_revoke_reaches_a_running_peer(start_peer, run_command, swarm):
     assert "(stolen) is revoked" in run_command(*audit_arguments, exit_code=1)["message"]
 
 
-def test_audit_exits_with_code_3_on_a_mismatch(start_peer, run_command, tmp_path):
+def test_audit_counts_a_clone_once_and_exits_with_code_3_on_a_mismatch(start_peer, run_command, tmp_path, monkeypatch):
     process, _ = start_peer("phone", model={"a": np.ones(1)})
     process.terminate()
     process.wait()
     assert run_command("audit", tmp_path / "phone")["is_balanced"]
     shutil.copytree(tmp_path / "phone", tmp_path / "clone")
-    assert run_command("audit", tmp_path / "phone", tmp_path / "clone", exit_code=3)["mismatches"]
+    report = run_command("audit", tmp_path / "phone", tmp_path / "clone")
+    assert (report["is_balanced"], report["joined_weight"], report["live_weight"]) == (True, 1, 1)
+    reports = [replace(read_ledger_report(tmp_path / "phone"), joined_weight=2 * 2**64)]
+    monkeypatch.setattr("pushsum.cli.audit.read_swarm_reports", lambda *_: reports)
+    assert run_command("audit", tmp_path / "phone", exit_code=3)["mismatches"]
 
 
 def test_running_peer_imports_no_tool_library(credentials_path, tmp_path):

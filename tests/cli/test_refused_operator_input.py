@@ -86,7 +86,7 @@ def test_install_keeps_the_credentials_if_a_document_is_damaged(run_command, key
         ("agreement_tolerance", 1e-9),
         ("round_period_s", 1e-300),
         ("round_period_s", 1e308),
-        pytest.param("group_size", 10**309, id="group_size"),
+        pytest.param("min_cohort_count", 10**309, id="min_cohort_count"),
         pytest.param("metrics_window_s", 10**309, id="metrics_window_s"),
     ],
 )
@@ -98,9 +98,7 @@ def test_a_setting_that_peers_cannot_honor_is_not_signed(run_command, name, valu
         sign_settings("swarm")
 
 
-@pytest.mark.parametrize(
-    "option", ["--agreement-tolerance=1e-9", "--relay-bytes-per-parameter=1e308", "--budget-bytes-per-parameter=1e308"]
-)
+@pytest.mark.parametrize("option", ["--agreement-tolerance=1e-9", "--relay-bytes-per-parameter=1e308"])
 def test_extreme_settings_that_are_already_signed_keep_working(run_command, monkeypatch, option):
     with monkeypatch.context() as patch:
         patch.setattr(SwarmSettings, "check_signable", lambda _: None)
@@ -111,9 +109,12 @@ def test_extreme_settings_that_are_already_signed_keep_working(run_command, monk
         assert peer.wait_for_estimate(mixed_after=receipt).tensors["w"].tolist() == [2, 2, 2]
 
 
-@pytest.mark.xfail(reason="W10", strict=True, raises=AssertionError)
 def test_publish_refuses_an_added_layer(run_command):
     run_command("init", "swarm")
     write_safetensors("export", MODEL)
     write_safetensors("checkpoint", MODEL | {"added": np.ones(3)})
-    run_command("publish", "swarm", "checkpoint", "--schema-from", "export", exit_code=1)
+    arguments = ("publish", "swarm", "checkpoint", "--schema-from", "export")
+    assert "does not average: 'added'" in run_command(*arguments, exit_code=1)["message"]
+    assert "--omit 'w' matches no" in run_command(*arguments, "--omit=added", "--omit=w", exit_code=1)["message"]
+    result = run_command(*arguments, "--omit=add*")
+    assert (result["number"], result["omitted_names"]) == (1, ["added"])

@@ -10,7 +10,7 @@ from tests.peer.support import create_model, serve_in_thread
 def test_a_refused_configure_keeps_the_previous_signed_settings(run_command, swarm, credentials_path, tmp_path):
     backup = shutil.copytree(swarm.directory, tmp_path / "backup")
     expected = (backup / "settings.signed").read_bytes()
-    (backup / "swarm.toml").write_text("group_size = 12")
+    (backup / "swarm.toml").write_text("min_cohort_count = 12")
     config = PeerConfig(tmp_path / "data", credentials_path, create_model(0), listen=None)
     with serve_in_thread(config, tmp_path / "sock") as client:
         client.install_settings(sign_settings(swarm.directory, number=2))

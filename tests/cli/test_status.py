@@ -27,7 +27,7 @@ def test_live_status_fits_a_standard_terminal(status, extra_counter_count):
     counters = {f"other_bytes_sent_{index}": 10**9 for index in range(extra_counter_count)} | status.counters
     refusal = "127.0.0.1:7400: the remote peer's certificate (b) is revoked"
     console = Console(width=80, file=io.StringIO())
-    status = replace(status, wait_reason="new_member", wait_remaining_s=12.0)
+    status = replace(status, is_waiting_for_batch=True, trainer_count=20_000)
     console.print(build_live_view(replace(status, last_refusal=refusal, counters=counters)))
     text = console.file.getvalue()
     assert len(text.splitlines()) <= 24
@@ -37,21 +37,21 @@ def test_live_status_fits_a_standard_terminal(status, extra_counter_count):
 def test_text_opens_with_the_health_and_then_lists_every_field(status, monkeypatch):
     monkeypatch.setattr(Client, "get_status", lambda _: status)
     health, fields = CliRunner().invoke(command, ["api.sock"]).output.split("\n\n")
-    assert [line.partition(":")[0] for line in health.splitlines()] == ["Estimate", "Network", "Group", "Last publish"]
-    assert all(expected in health for expected in ("  current", f"{status.group_id}, 2 members", " s ago"))
+    assert [line.partition(":")[0] for line in health.splitlines()] == ["Estimate", "Network", "Swarm", "Last publish"]
+    assert all(expected in health for expected in ("  current", "2 members", " s ago"))
     assert [line.split()[0] for line in fields.splitlines() if line[0] != " "] == list(status.__slots__)
 
 
 def test_health_says_why_the_estimate_is_not_current(status):
     for fields, expected in [
         ({"phase": "joining"}, "to adopt"),
-        ({"phase": "frozen"}, "confirmed the restart"),
+        ({}, "catching up"),
         ({"connection_count": 0, "is_stale": True}, "no other peer is reachable"),
         ({"is_stale": True}, f"no publish within {status.staleness_limit_rounds} rounds"),
         ({"round_index": 7, "rounds_since_mix": 7.5}, "Last publish:  none yet"),
         ({"reachability": "punchable"}, "Network:       punchable"),
         ({"update_count": 3}, "2 updates not known to be published"),
-        ({"is_waiting_for_weight": True}, "too little weight"),
+        ({"is_waiting_for_batch": True}, "enough updates to mask"),
     ]:
         health = summarize_health(replace(status, is_current=False, **fields))
         assert "not current: " in health

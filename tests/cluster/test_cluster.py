@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 import pytest
 
+from pushsum import sign_generation
 from pushsum.base.threads import map_in_threads
 from pushsum.cluster import Cluster, managed_peer
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError
@@ -51,10 +52,11 @@ def wait_for_average(cluster, indexes, contributor_indexes=None):
     wait_until(lambda: compute_error(cluster, indexes, target) < 1e-3)
 
 
-def assert_all_live(cluster, joined_weight):
+def assert_all_live(cluster, joined_weight, left_weight=0):
     report = cluster.audit()
     assert report.is_balanced and not report.unreachable, report
-    assert (report.joined_weight, report.live_weight, report.departed_weight) == (joined_weight, joined_weight, 0)
+    assert (report.joined_weight, report.departed_weight) == (joined_weight, left_weight)
+    assert report.live_weight == joined_weight - left_weight
 
 
 @pytest.fixture
@@ -85,6 +87,8 @@ def test_32_processes_reach_the_average_of_receipts_through_kills_and_restarts(t
             map_in_threads(cluster.restart_peer, killed_indexes)
         wait_until(lambda: compute_error(cluster, indexes, mass / sum(weights)) < 1e-3)
         assert_all_live(cluster, sum(weights))
+        wait_until(lambda: len({id(each.joins) for each in cluster.read_ledger_reports().values()}) == 1)
+        assert all(len(each.joins) == 32 for each in cluster.read_ledger_reports().values())
         assert [client.get_status().address for client in clients] == addresses
 
 
@@ -108,10 +112,10 @@ def test_audit_counts_intact_disks_as_live_and_destroyed_ones_as_departed(cluste
     cluster.stop_peer(5)
     assert cluster.get_running_indexes() == [0, 4, 6]
     assert psutil.Process(cluster.get_pid(4)).status() == psutil.STATUS_STOPPED
-    assert_all_live(cluster, 28)
+    assert_all_live(cluster, 28, left_weight=3)
     cluster.destroy_peer(3)
     report = cluster.audit()
-    assert report.is_balanced and report.joined_weight == 28 and report.departed_weight > 0
+    assert report.is_balanced and report.joined_weight == 28 and report.departed_weight == 3 + 4
     assert not cluster.get_data_directory(3).exists()
     with pytest.raises(PeerStateError, match="no data directory"):
         cluster.restart_peer(3)
@@ -166,6 +170,38 @@ def test_audit_is_exact_during_joins_and_restarts(tmp_path):
         assert_all_live(cluster, 36)
 
 
+def test_audit_is_exact_through_leaves_a_restore_and_a_generation(tmp_path):
+    def wait_for_weights(live_weight, departed_weight):
+        def is_published():
+            report = cluster.audit()
+            assert report.is_balanced and not report.unreachable, report
+            assert (report.live_weight, report.departed_weight) == (live_weight, departed_weight)
+            assert report.joined_weight == live_weight + departed_weight
+            return report.averaged_weight == report.joined_weight
+
+        wait_until(is_published)
+
+    with Cluster(tmp_path / "cluster", round_period_s=0.1) as cluster:
+        start_peers(cluster, range(5))
+        wait_for_average(cluster, range(5))
+        cluster.stop_peer(1)
+        backup = shutil.copytree(cluster.get_data_directory(1), tmp_path / "backup")
+        cluster.restart_peer(1)
+        cluster.leave_peer(2, TIMEOUT_S)
+        cluster.destroy_peer(3)
+        wait_for_weights(1 + 2 + 5, 3 + 4)
+        cluster.destroy_peer(1)
+        wait_for_weights(1 + 5, 2 + 3 + 4)
+        shutil.copytree(backup, cluster.get_data_directory(1))
+        cluster.restart_peer(1)
+        assert cluster.get_client(1).get_status().rollback_count == 1
+        wait_for_weights(1 + 2 + 5, 3 + 4)
+        cluster.get_client(0).install_generation(sign_generation(cluster.swarm_directory, create_tensors(9)))
+        wait_until(lambda: all(cluster.get_client(index).get_status().generation == 1 for index in (0, 1, 4)))
+        start_peers(cluster, [5])
+        wait_for_weights(1 + 2 + 5 + 6, 3 + 4)
+
+
 def test_partition_holds_for_peers_that_start_restart_or_resume_during_it(cluster):
     cluster.partition([0, 1, 2])
     start_peers(cluster, range(6))
@@ -179,12 +215,8 @@ def test_partition_holds_for_peers_that_start_restart_or_resume_during_it(cluste
     cluster.resume_peer(1)
     wait_for_average(cluster, range(6))
     cluster.partition([1])
-    # Until its group stops counting it, a part of each publish is committed to the isolated peer.
-    wait_until(lambda: all(cluster.get_client(index).get_status().group_size == 5 for index in (0, 2, 3, 4, 5)))
     start_peers(cluster, [6])
-    connected_weight = 21 - cluster.get_client(1).get_status().weight
-    target = np.average([compute_average(range(6)), compute_average([6])], axis=0, weights=[connected_weight, 7])
-    wait_until(lambda: compute_error(cluster, [0, *range(2, 7)], target) < 1e-3)
+    wait_for_average(cluster, [0, *range(2, 7)], range(7))
     assert compute_error(cluster, [1], compute_average(range(6))) < 1e-3
     assert_all_live(cluster, 28)
 

@@ -5,8 +5,8 @@ import math
 import numpy as np
 import pytest
 
-from pushsum.codec import parity_code, repair_table
 from pushsum.codec.packing import Reader, compute_packed_size, pack_digits, unpack_digits
+from pushsum.storage.migrations.lattice import parity_code, repair_table
 
 
 @pytest.mark.parametrize("radix", [1, 2, 3, 9, 16, 17, 255, 256, 257, 65535, 65536])

@@ -1,4 +1,4 @@
-"""The Rice and sparse codings, and a sender's reading of its own encoding."""
+"""The Rice and sparse codings."""
 
 import contextlib
 
@@ -8,7 +8,7 @@ import pytest
 from pushsum.codec.integers import encode_integers
 from pushsum.codec.packing import Reader
 from pushsum.codec.rice import decode_rice, encode_rice
-from pushsum.codec.vectors import STEP_EXACT, STEP_FLOAT32, STEP_OMITTED, decode_vector, encode_rounded, read_vector
+from pushsum.codec.vectors import decode_vector, encode_exact
 from pushsum.errors import ProtocolError
 
 
@@ -27,19 +27,10 @@ def test_rice_code_declines_other_distributions():
         assert encode_rice(values.astype(np.int32)) is None
 
 
-@pytest.mark.parametrize("factor", [1.0, 0.3])
-def test_read_vector_equals_decode_vector_bit_for_bit(factor):
-    steps = np.array([STEP_OMITTED, STEP_EXACT, STEP_FLOAT32, 1e-12, 0.006, 2.0, 40.0, 1e12])
-    bounds = tuple(range(0, 10_001 * (len(steps) + 1), 10_001))
-    data = encode_rounded(np.random.default_rng(0).normal(size=bounds[-1]), bounds, steps, 5, factor)
-    expected = decode_vector(memoryview(data), bounds).tobytes()
-    assert [read_vector(data, bounds).tobytes() == expected for _ in range(2)] == [True, True]
-
-
 @pytest.mark.parametrize("step", [0.006, 40.0], ids=["normal", "sparse"])
 def test_corrupt_segment_is_refused_or_finite(step):
     rng, bounds = np.random.default_rng(0), (0, 10_001)
-    data = encode_rounded(rng.normal(size=bounds[-1]), bounds, np.array([step]), 5)
+    data = encode_exact(np.floor(rng.normal(size=bounds[-1]) / step + rng.random(bounds[-1])), bounds)
     for offset in [*range(40), *rng.integers(len(data), size=40)]:
         with pytest.raises(ProtocolError):
             decode_vector(data[:offset], bounds)

@@ -20,9 +20,9 @@ def test_a_generated_key_is_not_signed_under_a_second_name(swarm):
 
 
 def test_only_the_first_enrollment_signs_an_edit(swarm, caplog):
-    for group_size in (12, 24):
-        (swarm.directory / "swarm.toml").write_text(f"group_size = {group_size}")
-        assert load_credentials(swarm.enroll_device()).settings.group_size == 12
+    for min_aggregation_count in (12, 24):
+        (swarm.directory / "swarm.toml").write_text(f"min_aggregation_count = {min_aggregation_count}")
+        assert load_credentials(swarm.enroll_device()).settings.min_aggregation_count == 12
     assert "until `pushsum configure` signs the edit" in caplog.text
     sign_settings(swarm.directory)
-    assert load_credentials(swarm.enroll_device()).settings.group_size == 24
+    assert load_credentials(swarm.enroll_device()).settings.min_aggregation_count == 24

@@ -1,20 +1,30 @@
 """The constraints that fields declare are checked at any depth, and the error names the field."""
 
-import numpy as np
 import pytest
 
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.sums import Lane
+from pushsum.base.contacts import Contact
 from pushsum.errors import ProtocolError
-from pushsum.ledger.channels import Channel
-from pushsum.ledger.shares import CodedBlock, Contact, MassShare, ShareKind, WeightShare
 from pushsum.wire import messages
+from pushsum.wire.messages import calls
+from pushsum.wire.messages.collections import Capability, UploadKind
+from pushsum.wire.messages.offers import Offerer, OfferList
 from pushsum.wire.validation import check_message
 
 STRIPE_COUNT = 3
 CONTACT = Contact(1, 2, None)
 
 
-def build_delivery(share):
-    return messages.Delivery(Channel(1, 2), 1, (share,), 0.0, 0)
+def build_reply(digest, size_bytes):
+    content = calls.CallContent(calls.InlinePayload(b""), (calls.PayloadReference(digest, size_bytes),))
+    return calls.CallReply(1, content)
+
+
+def build_offer_list(stripe_index):
+    offerer = Offerer(CONTACT, Capability.REACHABLE, 0, is_slow=False)
+    offer = offerer.create_offer(stripe_index, Manifest(), UploadKind(Lane.UPDATE), has_update=True)
+    return OfferList(((offer, 0),))
 
 
 @pytest.mark.parametrize(
@@ -22,16 +32,11 @@ def build_delivery(share):
     [
         ("DialBackRequest.port", messages.DialBackRequest, 65535, 65536),
         ("DialBackRequest.port", messages.DialBackRequest, 1, 0),
-        ("EstimateReply.mixed_at", lambda time: messages.EstimateReply((), time), None, 1e13),
-        ("SyncRequest.samples", lambda index: messages.SyncRequest({0: np.zeros(1), index: np.zeros(1)}), 2, 3),
-        ("Shuffle.owners", lambda index: messages.Shuffle((), True, False, owners=((index, CONTACT),)), 0, -1),
-        ("WeightShare.digests", lambda count: build_delivery(WeightShare(1, (0,) * count, {})), 3, 2),
-        (
-            "CodedBlock.stripe_index",
-            lambda index: build_delivery(MassShare(ShareKind.UPLOAD, CodedBlock(index, 1.0, b""))),
-            2,
-            3,
-        ),
+        ("KeepaliveReply.load", lambda load: messages.KeepaliveReply(load, 0), 0, -1),
+        ("CallStatus.call_id", lambda call_id: calls.CallStatus(call_id, calls.CallStatusCode.PENDING), 0, -1),
+        ("PayloadReference.size_bytes", lambda size_bytes: build_reply(bytes(16), size_bytes), 1, 0),
+        ("PayloadReference.digest", lambda size_bytes: build_reply(bytes(size_bytes), 1), 16, 15),
+        ("EntryOffer.stripe_index", build_offer_list, 2, 3),
         (
             "remaining_count",
             lambda count: messages.IntroductionRequest(1, 1, True, messages.RelayChain(CONTACT, count, None, (), (1,))),

@@ -49,7 +49,9 @@ async def test_frames_arrive_intact_and_in_order_in_both_directions(open_endpoin
     frames = [rng.randbytes(size) for size in (1, 16_376, 16_384, 16_385, 7, MAX_FRAME_SIZE_BYTES, 300_000)]
     client.send_to(server.address, *frames)
     _, client_port = parse_address((await client.take_event(Connected)).local_address)
-    assert await server.take_event(Connected) == Connected(-1, "127.0.0.1", client_port, server.address)
+    assert await server.take_event(Connected) == Connected(
+        -1, "127.0.0.1", client_port, server.address, client.credentials.identity.name
+    )
     for frame in frames:
         received = (await server.take_event(FrameReceived)).frame
         server.transport.send_frames([(-1, [received[:5], b"", received[5:]])])
@@ -131,7 +133,7 @@ async def test_host_names_are_resolved(open_endpoint):
     client, server = await open_endpoint(), await open_endpoint()
     client.send_to(server.address.replace("127.0.0.1", "localhost"))
     event = await client.take_event(Connected)
-    assert event == Connected(1, *parse_address(server.address), event.local_address)
+    assert event == Connected(1, *parse_address(server.address), event.local_address, server.credentials.identity.name)
 
 
 @pytest.mark.skipif(not has_ipv6(), reason="this machine has no IPv6 loopback")

@@ -34,8 +34,10 @@ async def add_tunnel(first, relay, second, token):
     # The first bytes reach the second end before it opens the tunnel.
     await asyncio.sleep(0.02)
     second.transport.open_tunnel(token, token, 1, False)
-    for endpoint in (first, second):
-        assert await endpoint.take_event(Connected) == Connected(token, "", 0, mock.ANY)
+    for endpoint, remote in ((first, second), (second, first)):
+        assert await endpoint.take_event(Connected) == Connected(
+            token, "", 0, mock.ANY, remote.credentials.identity.name
+        )
 
 
 @pytest.mark.parametrize("options", [{}, {"shaping": Shaping(2, 8e8, 0.002)}, {"relay_bytes_per_s": 3e7}])

@@ -15,16 +15,15 @@ import pytest
 from numpy.typing import NDArray
 
 from pushsum.base.arrays import Buffer
-from pushsum.fleet.metrics_results import FleetMetrics
-from pushsum.ledger.audit import LedgerReport
-from pushsum.ledger.channels import Channel
-from pushsum.ledger.handover_records import HandoverRecords
+from pushsum.core.audit import JoinReport
+from pushsum.metrics.results import FleetMetrics
 from pushsum.wire.messages import Message
+from pushsum.wire.messages.shares import CallBody
 from pushsum.wire.versions import PROTOCOL_VERSION
 
 SNAPSHOT_PATH = Path(__file__).with_name(f"protocol_{PROTOCOL_VERSION}.json")
 # Messages carry these in serialized form.
-PAYLOAD_TYPES = (HandoverRecords, LedgerReport, FleetMetrics)
+PAYLOAD_TYPES = (CallBody, JoinReport, FleetMetrics)
 
 
 def describe_type(annotation):
@@ -40,7 +39,7 @@ def describe_type(annotation):
         return ["optional" if types.NoneType in arguments else "union", *map(describe_type, arguments)]
     if origin is list or Ellipsis in arguments:
         return ["list", describe_type(arguments[0])]
-    if annotation is Channel:
+    if isinstance(annotation, type) and issubclass(annotation, tuple):
         return ["tuple", *map(describe_type, typing.get_type_hints(annotation).values())]
     if dataclasses.is_dataclass(annotation):
         fields, hints = dataclasses.fields(annotation), typing.get_type_hints(annotation)

@@ -5,13 +5,12 @@ import re
 import typing
 from pathlib import Path
 
-from pushsum.ledger.shares import Block, Share
 from pushsum.wire.messages import Message
 
 DOCUMENT_PATH = Path(__file__).parents[2] / "docs" / "wire-format.md"
 # The generated cells of a row: name, tag and fields.
 ROW_PATTERN = re.compile(r"^\| `([A-Z][a-z]\w+)` \|[^|]*\|[^|]*\|", re.MULTILINE)
-TAGS = {member: f"{tag} " for union in (Message, Share, Block) for tag, member in enumerate(typing.get_args(union))}
+TAGS = {member: f"{tag} " for tag, member in enumerate(typing.get_args(Message))}
 
 
 def build_rows(annotation):

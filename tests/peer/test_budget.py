@@ -3,21 +3,27 @@
 import contextlib
 import itertools
 import math
+import random
+import struct
 import types
+import zlib
 
 import numpy as np
 import pytest
 
-from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, StorageError, Trainer, read_holdings
-from pushsum.node.handover import Throttle
+from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, StorageError, Trainer
+from pushsum.base.phases import Throttle
+from pushsum.core.state import CheckpointSaved
+from pushsum.core.writer import RecordWriter
 from pushsum.peer.budget_tracker import BUDGET_FILE_NAME, BudgetTracker
-from pushsum.peer.run_budget import BudgetSchedule
+from pushsum.peer.core_factory import create_state
+from pushsum.peer.run_budget import BudgetSchedule, BudgetUsage, UpdateMeter
 from pushsum.settings import SwarmSettings
 from pushsum.storage.files import LocalDirectory
-from pushsum.storage.store import STATE_NAME, Store
+from pushsum.storage.share_format import SHARE_FORMAT
+from pushsum.storage.store import STATE_NAME, SnapshotPolicy, Store
 from pushsum.tensors.schema import TensorSchema
 from tests.peer.support import TIMEOUT_S, wait_until
-from tests.storage.test_store import FREQUENT_SNAPSHOTS, apply_update, populate_directory
 
 PARAMETER_COUNT = 25_000
 MIN_NETWORK_BYTES, MIN_DISK_BYTES = 1_000_000, 4_500_000
@@ -46,14 +52,20 @@ def has_converged(peer, expected):
     return estimate.is_current and np.linalg.norm(estimate.tensors["w"] - expected) <= 1e-3 * np.linalg.norm(expected)
 
 
+@pytest.fixture(autouse=True)
+def reduce_overhead(monkeypatch):
+    """Smaller minimums are spent sooner, and suffice for a swarm of three."""
+    monkeypatch.setattr("pushsum.peer.run_budget._OVERHEAD_PARAMETER_COUNT", 100_000)
+
+
 @pytest.fixture
 def mixing():
-    return "groups"
+    return "auto"
 
 
 @pytest.fixture
 def swarm(swarm_factory, mixing):
-    return swarm_factory(group_size=10, mixing=mixing)
+    return swarm_factory(mixing=mixing)
 
 
 @pytest.fixture
@@ -95,7 +107,7 @@ def test_a_budget_that_is_too_small_is_refused_with_the_minimum(open_peer, tmp_p
         open_peer("phone", model=None, budget=budget)
 
 
-@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 3), (1e9, 15)])
+@pytest.mark.parametrize(("limit_bytes", "burst_count"), [(45e6, 1), (200e6, 4), (1e9, 17)])
 def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_bytes, burst_count):
     schema = TensorSchema.from_tensors({"w": np.broadcast_to(np.float32(0), 5_000_000)})
     sent_bytes, end_times_s, is_active = 0, [], True
@@ -110,14 +122,18 @@ def test_the_schedule_spreads_bursts_over_a_night_and_keeps_the_reserve(limit_by
             end_times_s.append(now)
         assert sent_bytes <= 50e6 + limit_bytes * now / (0.9 * NIGHT_S)
     assert len(end_times_s) == burst_count and end_times_s[-1] < NIGHT_S
-    assert limit_bytes - sent_bytes == pytest.approx(min(86e6, limit_bytes / 2), abs=9e6)
+    assert limit_bytes - sent_bytes == pytest.approx(min(41e6, limit_bytes / 2), abs=9e6)
 
 
-@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
 @pytest.mark.parametrize("trainer_name", ["host", "phone"])
 @pytest.mark.parametrize(
     ("name", "counter_name", "limit_bytes"),
-    [("network_bytes", "bytes_sent", MIN_NETWORK_BYTES), ("disk_bytes", "disk_bytes_written", MIN_DISK_BYTES)],
+    [
+        ("network_bytes", "bytes_sent", MIN_NETWORK_BYTES),
+        ("download_bytes", "bytes_received", MIN_NETWORK_BYTES),
+        ("disk_bytes", "disk_bytes_written", MIN_DISK_BYTES),
+    ],
 )
 def test_a_peer_hands_over_within_its_budget_whoever_trains(
     open_pair, mixing, trainer_name, name, counter_name, limit_bytes
@@ -127,7 +143,7 @@ def test_a_peer_hands_over_within_its_budget_whoever_trains(
     trainer = host if trainer_name == "host" else phone
     total = submit_updates_until(trainer, lambda: phone.get_status().phase == "dormant")
     status = phone.get_status()
-    assert status.is_throttled and not status.is_current and status.weight == 0
+    assert status.is_throttled and not status.is_current
     assert 0 < getattr(status, f"budget_remaining_{name}") < limit_bytes
     with pytest.raises(BudgetError, match="is_throttled"):
         phone.submit_update(create_tensors(0), update_id="refused")
@@ -137,26 +153,25 @@ def test_a_peer_hands_over_within_its_budget_whoever_trains(
     phone.suspend(timeout_s=0)
 
 
-def test_a_dormant_peer_resumes_takes_its_weight_back_and_converges(open_pair, monkeypatch):
+def test_a_dormant_peer_resumes_and_converges(open_pair, monkeypatch):
     host, phone = open_pair(duration_s=NIGHT_S, network_bytes=20e6)
     total = submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
     total += submit_updates_until(host, lambda: host.get_status().update_count == 1)
     update_throttle = BudgetSchedule.update_throttle
     monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda self, now: update_throttle(self, now + NIGHT_S))
-    wait_until(lambda: has_converged(phone, create_tensors(0)["w"] + total / 3) and phone.get_status().weight == 1)
+    wait_until(lambda: has_converged(phone, create_tensors(0)["w"] + total / 3))
 
 
-def test_a_peer_that_has_spent_its_budget_can_leave(open_pair, tmp_path):
-    _, phone = open_pair(duration_s=1, network_bytes=MIN_NETWORK_BYTES)
-    submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
+def test_a_peer_that_has_spent_its_budget_can_leave(open_pair):
+    host, phone = open_pair(duration_s=1, network_bytes=MIN_NETWORK_BYTES)
+    total = submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
     assert phone.get_status().is_budget_spent
     phone.leave(TIMEOUT_S)
-    assert not read_holdings(tmp_path / "phone").mass["w"].any()
+    wait_until(lambda: host.get_status().member_count == 2)
+    wait_until(lambda: has_converged(host, create_tensors(0)["w"] + total / 3))
 
 
-@pytest.mark.parametrize(
-    "bytes_per_parameter", [pytest.param(12, marks=pytest.mark.xfail(reason="H24", raises=PeerTimeoutError)), 18]
-)
+@pytest.mark.parametrize("bytes_per_parameter", [10, 12, 18])
 def test_the_reserve_pays_for_a_leave_with_a_large_model(open_peer, bytes_per_parameter):
     rng, parameter_count = np.random.default_rng(0), 500_000
     model = {"w": rng.standard_normal(parameter_count, np.float32)}
@@ -186,12 +201,18 @@ def test_requests_from_other_peers_cannot_exceed_the_network_limit(open_peer, mo
 
 
 def test_a_snapshot_above_the_limit_is_left_to_the_next_run(tmp_path):
-    state = populate_directory(LocalDirectory(tmp_path))
-    for limit_bytes, snapshot_count in ((100, 0), (10**6, 1)):
-        with contextlib.closing(Store(LocalDirectory(tmp_path), FREQUENT_SNAPSHOTS)) as store:
-            assert store.recover().receipts.count == state.receipts.count
+    policy = SnapshotPolicy(max_log_ratio=1e-9, min_log_bytes=0)
+    schema = TensorSchema.from_tensors(create_tensors(0))
+    model = create_tensors(0)["w"]
+    with contextlib.closing(Store(LocalDirectory(tmp_path), SHARE_FORMAT, policy)) as store:
+        store.create(create_state("swarm", schema, model, 1.0, adopt=False, rng=random.Random(0)))
+    for limit_bytes, snapshot_count, checkpoint in ((100, 0, None), (10**6, 1, b"saved")):
+        with contextlib.closing(Store(LocalDirectory(tmp_path), SHARE_FORMAT, policy)) as store:
+            writer = RecordWriter(store.recover(), store)
+            assert writer.state.checkpoint == checkpoint
             store.snapshot_limit_bytes = limit_bytes
-            store.save(apply_update(state), state)
+            writer.write_record(CheckpointSaved(b"saved"), sync=True)
+            store.save(writer.effects.take(), writer.state)
             assert store.counters["snapshots"] == snapshot_count
 
 
@@ -218,10 +239,10 @@ def open_tracker(tmp_path, budget_clock):
     schema = TensorSchema.from_tensors({"w": np.broadcast_to(np.float32(0), 5_000_000)})
 
     def start_run(**limits):
-        counters = {"bytes_sent": 0, "disk_bytes_written": 0}
+        counters = {"bytes_sent": 0, "bytes_received": 0, "disk_bytes_written": 0}
         tracker = BudgetTracker(Budget(**limits), tmp_path, types.SimpleNamespace(counters=counters))
         cleanup.callback(tracker.close)
-        tracker.start_schedule(schema, SwarmSettings(), lambda: counters["bytes_sent"])
+        tracker.start_schedule(schema, SwarmSettings(), counters)
         return tracker, counters
 
     with contextlib.ExitStack() as cleanup:
@@ -229,7 +250,8 @@ def open_tracker(tmp_path, budget_clock):
 
 
 @pytest.mark.parametrize(
-    ("name", "counter_name"), [("network_bytes", "bytes_sent"), ("disk_bytes", "disk_bytes_written")]
+    ("name", "counter_name"),
+    [("network_bytes", "bytes_sent"), ("download_bytes", "bytes_received"), ("disk_bytes", "disk_bytes_written")],
 )
 def test_kills_change_neither_the_limit_nor_the_pace(open_tracker, budget_clock, name, counter_name):
     limit_bytes, batch_bytes, spent_bytes, kill_count = 1e9, 1_700_000, 0, 16
@@ -289,7 +311,7 @@ def test_a_throttled_peer_stays_throttled_across_restarts(open_pair, open_peer, 
         phone.close()
         phone = open_peer("phone", model=None, budget=Budget(**limits))
         after = phone.get_status()
-        assert after.is_throttled and after.weight == 0
+        assert after.is_throttled
         assert getattr(after, f"budget_remaining_{name}") <= getattr(before, f"budget_remaining_{name}")
     assert Trainer(phone, create_tensors(0)).is_interrupted == after.is_budget_spent
     wait_until(lambda: has_converged(host, create_tensors(0)["w"] + total / 3))
@@ -316,32 +338,24 @@ def test_the_disk_limit_covers_the_writes_of_earlier_runs(open_peer, monkeypatch
     assert open_peer("phone", model=None).get_status().update_count == 1
 
 
-@pytest.mark.parametrize(("can_rebase", "expected"), [(False, Throttle.NONE), (True, Throttle.HAND_OVER)])
-def test_the_disk_reserve_of_a_peer_that_rebases_covers_one_rebase(can_rebase, expected):
-    schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
-    budget, settings = Budget(duration_s=1, disk_bytes=100e6), SwarmSettings(group_size=4)
-    schedule = BudgetSchedule(budget, schema, settings, lambda: 0, lambda: 70_000_000, 0.0, can_rebase=can_rebase)
-    assert schedule.update_throttle(1.0) is expected
-
-
 def test_the_disk_reserve_covers_a_handover_and_an_opening():
     schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
     budget, written_bytes = Budget(duration_s=1, disk_bytes=100e6), (100 - 16 - 8) * schema.size
-    schedule = BudgetSchedule(budget, schema, SwarmSettings(group_size=4), lambda: 0, lambda: written_bytes, 0.0)
+    schedule = BudgetSchedule(budget, schema, SwarmSettings(), lambda: 0, lambda: written_bytes, 0.0)
     assert schedule.update_throttle(1.0) is Throttle.HAND_OVER
 
 
 def test_a_handover_disconnects_before_it_spends_the_reserve_for_an_opening():
     schema = TensorSchema.from_tensors({"w": np.zeros(1_000_000, np.float32)})
     budget, written_bytes = Budget(duration_s=1, disk_bytes=100e6), (100 - 9) * schema.size
-    schedule = BudgetSchedule(budget, schema, SwarmSettings(group_size=4), lambda: 0, lambda: written_bytes, 0.0)
+    schedule = BudgetSchedule(budget, schema, SwarmSettings(), lambda: 0, lambda: written_bytes, 0.0)
     assert schedule.update_throttle(1.0) is Throttle.DISCONNECT
 
 
-def test_a_peer_opens_dormant_if_its_disk_budget_cannot_pay_for_a_copy_of_its_mass(open_peer):
+def test_a_peer_opens_dormant_if_its_disk_budget_cannot_pay_for_sealing_its_update(open_peer, unreachable_seeds):
     budget = Budget(duration_s=NIGHT_S, disk_bytes=MIN_DISK_BYTES)
-    with open_peer("phone", model=create_tensors(0), budget=budget) as peer:
-        checkpoint = b"x" * (peer.get_status().budget_remaining_disk_bytes - 10 * PARAMETER_COUNT)
+    with open_peer("phone", model=create_tensors(0), budget=budget, seeds=unreachable_seeds) as peer:
+        checkpoint = b"x" * (peer.get_status().budget_remaining_disk_bytes - 8 * PARAMETER_COUNT)
         peer.submit_update(create_tensors(1), update_id="saved", checkpoint=checkpoint)
     for _ in range(3):
         with open_peer("phone", model=None, budget=budget) as peer:
@@ -352,3 +366,55 @@ def test_a_peer_opens_dormant_if_its_disk_budget_cannot_pay_for_a_copy_of_its_ma
                 peer.submit_update(create_tensors(2), update_id="refused")
     peer = open_peer("phone", model=None)
     wait_until(lambda: has_converged(peer, create_tensors(0)["w"] + create_tensors(1)["w"]))
+
+
+def test_requests_to_other_peers_cannot_exceed_the_download_limit(open_peer, monkeypatch):
+    monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda *_: Throttle.NONE)
+    other = open_peer("other", model=create_tensors(0))
+    budget = Budget(duration_s=NIGHT_S, download_bytes=MIN_NETWORK_BYTES)
+    phone = open_peer("phone", model=create_tensors(0), seeds=[other.address], budget=budget)
+    while phone.get_status().budget_remaining_download_bytes > 0:
+        with contextlib.suppress(PeerTimeoutError):
+            phone.fetch_partner_estimate(timeout_s=1)
+    with pytest.raises(PeerTimeoutError):
+        phone.fetch_partner_estimate(timeout_s=1)
+    assert phone.get_status().counters["bytes_received"] == MIN_NETWORK_BYTES
+
+
+@pytest.mark.parametrize(("update_bytes", "expected_count"), [(1_300_000, 30), (400_000, 100), (6_000_000, 5)])
+def test_the_reserve_follows_the_measured_cost_of_an_update(open_tracker, budget_clock, update_bytes, expected_count):
+    limits = {"duration_s": NIGHT_S, "network_bytes": 50e6, "download_bytes": 50e6, "is_paced": False}
+    tracker, counters = open_tracker(**limits)
+    receipts, engine = types.SimpleNamespace(count=0), types.SimpleNamespace(find_published_index=lambda count: count)
+    node = types.SimpleNamespace(state=types.SimpleNamespace(receipts=receipts), engine=engine, is_current=True)
+    # Catching up is no part of an update's cost.
+    counters["bytes_received"] = 8_000_000
+    tracker.measure_updates(node)
+    while tracker.schedule.update_throttle(0.0) is Throttle.NONE:
+        receipts.count += 1
+        counters["bytes_sent"] += update_bytes
+        counters["bytes_received"] += update_bytes
+        tracker.measure_updates(node)
+    tracker.save_usage(0)
+    assert receipts.count == expected_count
+    assert update_bytes < 50e6 - counters["bytes_received"] < 2 * update_bytes + 1.5e6
+    assert open_tracker(**limits)[0].schedule.compute_resume_time() == math.inf
+    # The next budget starts with that reserve, and not with half of its limit.
+    budget_clock.now += NIGHT_S
+    tracker, counters = open_tracker(**limits)
+    counters["bytes_sent"] = 35_000_000
+    assert tracker.schedule.update_throttle(budget_clock.now) is Throttle.NONE
+
+
+def test_one_expensive_update_does_not_change_the_measured_cost():
+    meter, total_bytes = UpdateMeter(BudgetUsage(NIGHT_S)), 0
+    for index, size_bytes in enumerate([0, 100, 9000, 100, 9000, 100]):
+        total_bytes += size_bytes
+        meter.record_counters(index, total_bytes, 2 * total_bytes)
+        assert meter.cost_bytes == ((100, 200) if index else (0, 0))
+
+
+def test_a_budget_of_release_0_4_continues(open_tracker, tmp_path):
+    record = struct.pack("<5d3Q?", 200e6, 0, 0, NIGHT_S, 0, 30_000_000, 0, 0, False)
+    (tmp_path / BUDGET_FILE_NAME).write_bytes(record + zlib.crc32(record).to_bytes(4, "little"))
+    assert open_tracker(duration_s=NIGHT_S, network_bytes=200e6)[0].max_bytes_sent == 170e6

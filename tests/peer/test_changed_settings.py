@@ -3,16 +3,17 @@
 import pytest
 
 from pushsum import Budget, InvalidInputError, sign_generation
+from pushsum.base.saved_clock import SavedClock
 from pushsum.identity.credentials import load_credentials
-from pushsum.ledger.state import SavedClock
 from pushsum.network.audit_client import audit_swarm
 from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
 from tests.peer.support import create_model, wait_until
 from tests.peer.test_signed_settings import sign_text
 
-BUDGET = Budget(duration_s=3600, network_bytes=12e6)
-COSTLY_SETTINGS = "round_period_s = 0.05\nshare_encoding = 'float32'\ngroup_size = 96"
+# The minimum for `create_model`.
+BUDGET = Budget(duration_s=3600, network_bytes=7_680_112)
+COSTLY_SETTINGS = "round_period_s = 0.05\nmixing = 'pairs'"
 
 
 @pytest.mark.parametrize(("network_bytes", "size"), [(1, 6), (9e6, 8)])

@@ -1,4 +1,4 @@
-"""Model generations among running peers. tests/protocol/test_generations.py has the faults that need exact timing."""
+"""Model generations among running peers. tests/core/test_generations.py has the faults that need exact timing."""
 
 import shutil
 
@@ -14,7 +14,7 @@ from pushsum import (
     sign_generation,
 )
 from pushsum.cluster import Cluster
-from pushsum.ledger.audit import compute_audit
+from pushsum.network.audit_reports import compute_audit
 from pushsum.peer.holdings import read_ledger_report
 from tests.peer.support import TIMEOUT_S, create_model, is_near, wait_for_average, wait_until
 
@@ -30,7 +30,7 @@ def extend_first_contact_timeout(monkeypatch):
 def open_poisoned_swarm(open_peer, names):
     first = open_peer(names[0], value=POISON)
     peers = [first, *(open_peer(name, value=POISON, seeds=[first.address]) for name in names[1:])]
-    wait_until(lambda: all(peer.get_status().group_size == len(peers) for peer in peers))
+    wait_until(lambda: all(peer.get_status().member_count == len(peers) for peer in peers))
     return peers
 
 
@@ -53,7 +53,7 @@ def test_stopped_suspended_and_restored_peers_keep_their_weight_and_drop_their_m
     assert first.install_generation(sign_generation(swarm.directory, create_model(2))) == 1
     assert is_near(first.get_estimate().tensors, 2)
     wait_for_generation([second])
-    assert second.submit_update(create_model(5), update_id="new").generation == 1
+    assert second.submit_update(create_model(5), update_id="new", generation=1).generation == 1
     peers = [first, second, *(open_peer(name, seeds=[first.address]) for name in names[2:])]
     wait_for_average(peers, 3)
     assert peers[2].get_receipt("poison").generation == 0
@@ -104,7 +104,7 @@ def test_update_for_an_old_generation_is_refused_but_a_retry_gets_its_receipt(sw
 def test_new_peer_opens_in_the_swarms_generation(swarm, open_peer, adopt, expected_average):
     first = open_peer()
     first.install_generation(sign_generation(swarm.directory, create_model(2)))
-    first.submit_update(create_model(2), update_id="new")
+    first.submit_update(create_model(2), update_id="new", generation=1)
     second = open_peer(value=POISON, seeds=[first.address], adopt=adopt)
     receipt = second.get_join_receipt()
     assert (receipt.generation, receipt.adopted_tensors is not None) == (1, adopt)
@@ -130,7 +130,7 @@ def test_app_with_the_old_schema_gets_an_error_while_its_peer_keeps_mixing(swarm
             call()
 
     updated_app = open_peer("updated", model=create_model(0, LARGER_SIZE))
-    updated_app.submit_update(create_model(3, LARGER_SIZE), update_id="new")
+    updated_app.submit_update(create_model(3, LARGER_SIZE), update_id="new", generation=1)
     wait_for_average([updated_app], 3)
     old_app.suspend(TIMEOUT_S)
     new_app = open_peer("new", model=create_model(0, LARGER_SIZE), seeds=[first.address], adopt=True)
@@ -181,7 +181,7 @@ def test_forged_damaged_and_replayed_files_change_nothing(swarm, swarm_factory, 
     peer, backup_directory = open_peer(), shutil.copytree(swarm.directory, tmp_path / "swarm-backup")
     old_data, data, next_data = (sign_generation(swarm.directory, create_model(value)) for value in (1, 2, 3))
     peer.install_generation(data)
-    peer.submit_update(create_model(5), update_id="new")
+    peer.submit_update(create_model(5), update_id="new", generation=2)
     assert peer.install_generation(old_data) == peer.install_generation(data) == 2
     for error_type, message, invalid_data in (
         (CredentialsError, "not signed", sign_generation(swarm_factory().directory, create_model(9), number=9)),
@@ -202,7 +202,7 @@ def test_wait_for_an_update_of_a_replaced_generation_raises(swarm, open_peer):
     peer = open_peer()
     dropped_receipt = peer.submit_update(create_model(1), update_id="dropped")
     peer.install_generation(sign_generation(swarm.directory, create_model(2)))
-    receipt = peer.submit_update(create_model(3), update_id="kept")
+    receipt = peer.submit_update(create_model(3), update_id="kept", generation=1)
     assert is_near(peer.wait_for_estimate(mixed_after=receipt).tensors, 5)
     with pytest.raises(StaleUpdateError, match="'dropped' was dropped with generation 0; the peer is in generation 1"):
         peer.wait_for_estimate(mixed_after=dropped_receipt)

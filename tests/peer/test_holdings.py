@@ -4,16 +4,16 @@ import pytest
 from pushsum import InvalidInputError, read_holdings
 from pushsum.peer import holdings
 from pushsum.storage.store import STATE_NAME
-from tests.protocol.support import create_swarm, submit_update, wait_for_delivery
+from tests.protocol.support import create_swarm, find_non_owner, submit_update, wait_for_delivery
 
 
-@pytest.mark.parametrize("kind", ["upload", "publish"])
-@pytest.mark.parametrize("delay_s", [0.0, 0.04, 1.0], ids=["committed", "credited", "acknowledged"])
+@pytest.mark.parametrize("kind", ["upload", "block"])
+@pytest.mark.parametrize("delay_s", [0.0, 0.04, 1.0], ids=["sent", "received", "settled"])
 @pytest.mark.parametrize("thread_count", [1, 2])
-def test_several_directories_count_a_share_in_flight_once(kind, delay_s, thread_count, tmp_path, monkeypatch):
+def test_several_directories_count_an_update_in_flight_once(kind, delay_s, thread_count, tmp_path, monkeypatch):
     monkeypatch.setattr(holdings, "count_replay_threads", lambda directories: thread_count)
-    swarm = create_swarm("ab")
-    submit_update(swarm, "a", 4.0)
+    swarm = create_swarm("ab", stripe_count=1)
+    submit_update(swarm, find_non_owner(swarm), 4.0)
     wait_for_delivery(swarm, kind, is_lost=False)
     swarm.scheduler.run_for(delay_s)
     for name, device in swarm.devices.items():

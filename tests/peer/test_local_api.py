@@ -233,12 +233,34 @@ def test_an_update_without_a_generation_is_checked_against_the_last_http_read(sw
 
     client.get_estimate()
     client.install_generation(sign_generation(swarm.directory, MODEL))
-    assert post_update("unread")["generation"] == 1
+    assert "names no generation" in post_update("unread")["message"]
     http_client.get("/v1/estimate")
+    assert post_update("unread")["generation"] == 1
     client.install_generation(sign_generation(swarm.directory, MODEL))
     client.get_estimate()
     assert post_update("unread")["generation"] == 1
     assert post_update("old").get("error_type") == "StaleUpdateError"
-    assert Client(client.socket_path).submit_update(DELTA, update_id="other").generation == 2
+    with pytest.raises(StaleUpdateError, match="names no generation"):
+        Client(client.socket_path).submit_update(DELTA, update_id="other")
     http_client.get("/v1/estimate")
     assert post_update("new")["generation"] == 2
+
+
+def test_a_metric_that_is_retried_after_a_lost_response_counts_once(client, monkeypatch):
+    added_means, send_request = [], client._send_request
+
+    def record_addition(total, added):
+        added_means.append(added.mean)
+        return total
+
+    def lose_response(*arguments):
+        send_request(*arguments)
+        raise PeerUnavailableError("no response")
+
+    monkeypatch.setattr("pushsum.metrics.recorder.combine_values", record_addition)
+    with monkeypatch.context() as patch, pytest.raises(PeerUnavailableError):
+        patch.setattr(client, "_send_request", lose_response)
+        client.record_metric("loss", 1)
+    for value in (2, 1, 3, 1):
+        client.record_metric("loss", value)
+    assert added_means == [1, 2, 3, 1]

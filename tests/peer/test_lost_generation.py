@@ -15,7 +15,7 @@ def test_a_peer_two_generations_behind_switches_to_the_last_available_one(swarm,
     late = open_peer("late", seeds=[seed.address])
     wait_until(lambda: late.get_status().generation == 1 and seed.get_status().pending_generation == 2)
     assert late.get_status().pending_generation == 2
-    late.submit_update(create_model(4.0), update_id="1")
+    late.submit_update(create_model(4.0), update_id="1", generation=1)
     wait_for_average([seed, late], 3.0)
     late.close()
     seed.close()

@@ -4,9 +4,10 @@ import numpy as np
 import pytest
 
 from pushsum import InvalidInputError
-from pushsum.fleet.metrics_recorder import MetricRecorder
-from pushsum.fleet.metrics_results import MetricValue
-from tests.fleet.test_metrics_aggregation import create_fleet
+from pushsum.metrics.recorder import MetricRecorder
+from pushsum.metrics.results import MetricValue
+from tests.metrics.support import close_peers, create_fleet, record_metric, run_until_round
+from tests.protocol.support import get_node
 
 
 def test_a_retry_in_a_later_window_is_ignored():
@@ -27,25 +28,43 @@ def test_an_invalid_or_reused_metric_id_is_refused(open_peer):
             peer.record_metric("loss", 2, metric_id=metric_id)
 
 
-@pytest.mark.parametrize(
-    "is_killed", [False, pytest.param(True, marks=pytest.mark.xfail(reason="W12", strict=True, raises=AssertionError))]
-)
-def test_a_retry_after_a_restart_is_ignored(open_peer, monkeypatch, is_killed):
+@pytest.mark.parametrize("is_killed", [False, True])
+def test_a_retry_after_a_restart_counts_only_if_the_value_was_lost(is_killed):
+    def record_losses(*values):
+        recorder = get_node(swarm, "a").metrics.recorder
+        for value in values:
+            recorder.record_value("loss", value, 1, f"call{value}")
+        return recorder.get_values()
+
+    swarm = create_fleet("abcd")
+    for name in "bcd":
+        record_metric(swarm, name, "loss", 1, 1)
+    record_losses(10)
+    run_until_round(swarm, 13)
+    record_losses(20)
+    if is_killed:
+        swarm.devices["a"].stop(is_power_lost=True)
+    else:
+        close_peers(swarm, "a")
+    swarm.devices["a"].start()
+    assert record_losses(10, 20, 40) == {"loss": MetricValue(30, 2) if is_killed else MetricValue(40, 1)}
+
+
+def test_a_real_peer_ignores_a_retry_of_a_value_that_it_has_sent(open_peer, monkeypatch):
     added_means = []
 
     def record_addition(total, added):
         added_means.append(added.mean)
         return total
 
-    monkeypatch.setattr("pushsum.fleet.metrics_recorder.combine_values", record_addition)
-    if is_killed:
-        monkeypatch.setattr(MetricRecorder, "encode_ids", lambda _: b"")
+    monkeypatch.setattr("pushsum.metrics.recorder.combine_values", record_addition)
     for value in (11, 11, 12, 11):
         with open_peer("phone") as peer:
             peer.record_metric("loss", value, metric_id="first")
-            recorder = peer._driver._core.metric_recorder
+            recorder = peer._driver._core.node.metrics.recorder
             recorder.take_values()
             recorder.mark_taken_values_sent()
+            peer.get_status()
     assert added_means == [11, 12]
 
 
@@ -53,14 +72,6 @@ def test_a_retry_of_a_value_that_was_never_sent_counts_after_a_restart():
     first, second = MetricRecorder(), MetricRecorder()
     first.record_value("loss", 1, 10, "first")
     first.take_values()
-    second.restore_ids(first.encode_ids())
+    second.restore_ids(first.take_sent_ids())
     second.record_value("loss", 1, 10, "first")
     assert second.take_values() == {"loss": MetricValue(1, 10)}
-
-
-def test_an_id_is_saved_once_its_value_is_handed_over():
-    device = create_fleet("ab").devices["a"]
-    device.call(lambda core, _: core.record_metric("loss", 1, 100, "first"))
-    assert not device.call(lambda core, _: core.metric_recorder.encode_ids())
-    device.call(lambda core, now: core.hand_over_metrics(now))
-    assert device.call(lambda core, _: core.metric_recorder.encode_ids())

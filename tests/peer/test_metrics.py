@@ -8,7 +8,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from pushsum import Status
 from pushsum.peer.metrics import format_fleet_metrics, format_metrics
-from tests.fleet.metrics_support import MARKUP_NAMES, create_fleet_metrics
+from tests.metrics.support import MARKUP_NAMES, create_fleet_metrics
 from tests.peer.support import wait_for_average
 
 
@@ -26,7 +26,7 @@ def metrics_text(open_peer):
     first = open_peer(value=1)
     wait_for_average([first, open_peer(value=3, seeds=[first.address])], 2)
     status = ExtendedStatus(**dataclasses.asdict(first.get_status()))
-    status.counters.update({"New-Event": 1, "new_wait_us": 2_000_000})
+    status.counters.update({"New-Event": 1})
     return format_metrics(status, {"certificate_expiry_timestamp_s": 1.8e9}) + format_fleet_metrics(
         create_fleet_metrics(MARKUP_NAMES)
     )
@@ -38,12 +38,12 @@ def test_every_field_and_counter_gets_help_and_a_conventional_name(metrics_text)
     assert all(family.documentation for family in families)
     assert len(values) == len(families)
     assert [name for name in values if re.search("_(count|sum|bucket|s|us)$", name)] == []
-    expected = {"new_relays": 1, "new_retries": 2, "new_batches": 3, "new_event_total": 1, "new_wait_seconds": 2}
+    expected = {"new_relays": 1, "new_retries": 2, "new_batches": 3, "new_event_total": 1}
     assert expected.items() <= values.items()
 
 
 def test_real_fields_and_counters_have_written_help(metrics_text):
-    generated = re.findall(r"HELP pushsum_(\w+) .*, (?:from the peer's|in total since|a recent duration)", metrics_text)
+    generated = re.findall(r"HELP pushsum_(\w+) .*, (?:from the peer's|in total since)", metrics_text)
     assert {name.partition("_")[0] for name in generated} == {"new"}, generated
 
 

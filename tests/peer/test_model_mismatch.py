@@ -32,7 +32,7 @@ def test_new_peer_fails_by_name_and_can_join_with_the_right_model(
         open_peer("joiner", weight=5.0, join_timeout_s=float("inf"), **arguments | difference)
     joiner = open_peer("joiner", value=3.0, **arguments)
     wait_for_average([member, joiner], 1.0 if adopt else 2.0)
-    assert member.get_ledger_report().joins == {joiner.get_status().peer_id: 2**64}
+    assert member.get_ledger_report().joins == {peer.get_status().peer_id: 2**64 for peer in (member, joiner)}
 
 
 def test_existing_directory_and_its_other_files_stay(open_peer, tmp_path):

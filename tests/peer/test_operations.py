@@ -12,13 +12,13 @@ import numpy as np
 import pytest
 
 from pushsum import Client, Estimate, InvalidInputError, Peer, PeerInterface, PeerTimeoutError, StaleUpdateError
-from pushsum.node.core import PeerCore
+from pushsum.core.share_core import ShareCore
 from pushsum.peer import api_formats
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.interface import DefaultTimeout
 from pushsum.peer.operations import OPERATIONS, REQUIRED, Encoding
-from tests.peer.support import create_model, serve_in_thread
+from tests.peer.support import create_model, serve_in_thread, wait_until
 
 UPDATE = {"delta": create_model(1), "update_id": "one"}
 for_each_operation = pytest.mark.parametrize("operation", OPERATIONS, ids=lambda operation: operation.name)
@@ -73,9 +73,12 @@ def test_invalid_argument_is_named_and_changes_nothing(front_end):
         ("submit_update", UPDATE | {"base": Estimate({}, "0", is_current=True)}, "base.round_index"),
         ("submit_update", UPDATE | {"base": Estimate({}, None, is_current=True)}, "base.round_index"),
         ("submit_update", UPDATE | {"step_weight": 2}, "step_weight needs as_step"),
+        ("submit_update", UPDATE | {"compress": True}, "compress needs as_step"),
         ("submit_update", UPDATE | {"as_step": None}, "as_step"),
         ("submit_update", UPDATE | {"checkpoint": "text"}, "checkpoint"),
         ("submit_update", UPDATE | {"generation": "0"}, "generation"),
+        ("announce_step_weight", {"step_weight": None}, "step_weight"),
+        ("announce_step_weight", {"step_weight": 0}, "step_weight"),
         ("get_receipt", {"update_id": None}, "update_id"),
         ("record_metric", {"name": "loss", "value": 1, "example_count": None}, "example_count"),
         ("get_fleet_metrics", {"window_count": None}, "window_count"),
@@ -94,6 +97,25 @@ def test_numbers_that_json_cannot_encode_are_converted(front_end):
     assert front_end.wait_for_estimate(mixed_after=receipt, timeout_s=np.float32(60)).tensors["bias"] == receipt.scale
 
 
+def test_receipt_shows_the_real_scale_and_finality_of_a_step(credentials_path, open_peer, tmp_path):
+    other = open_peer(weight=3.0)
+    first_receipt = other.submit_update(create_model(0), update_id="first", as_step=True, step_weight=1)
+    other.wait_for_estimate(mixed_after=first_receipt)
+    config = PeerConfig(tmp_path / "data", credentials_path, create_model(0), listen=None, seeds=[other.address])
+    with serve_in_thread(config, tmp_path / "api.sock") as client:
+        client.wait_for_estimate()
+        client.announce_step_weight(Fraction(1))
+        receipt = client.submit_update(**UPDATE, as_step=True)
+        assert not receipt.is_final
+        estimate = client.wait_for_estimate(mixed_after=receipt)
+        wait_until(lambda: client.get_receipt("one").is_final)
+        final_receipt, status = client.get_receipt("one"), client.get_status()
+    assert final_receipt == receipt
+    # The step is one of two with equal step weights, from a peer that has a quarter of the joined weight.
+    assert (estimate.tensors["bias"], final_receipt.scale) == pytest.approx((0.5, 2.0), rel=1e-3)
+    assert (status.member_count, status.trainer_count, status.has_trained) == (2, 2, True)
+
+
 def test_receipt_of_another_peer_is_refused_as_mixed_after(front_end, open_peer):
     other_receipt = open_peer().submit_update(create_model(1), update_id="other")
     assert front_end.submit_update(**UPDATE).update_index == other_receipt.update_index
@@ -102,8 +124,8 @@ def test_receipt_of_another_peer_is_refused_as_mixed_after(front_end, open_peer)
 
 
 def test_peer_accepts_an_expired_receipt_as_mixed_after(open_peer, monkeypatch):
-    monkeypatch.setattr("pushsum.ledger.receipts.MAX_RECEIPT_COUNT", 1)
-    monkeypatch.setattr("pushsum.ledger.receipts._EXPIRY_BATCH_SIZE", 1)
+    monkeypatch.setattr("pushsum.base.receipts.MAX_RECEIPT_COUNT", 1)
+    monkeypatch.setattr("pushsum.base.receipts._EXPIRY_BATCH_SIZE", 1)
     peer = open_peer()
     receipts = [peer.submit_update(create_model(value), update_id=str(value)) for value in (3, 0)]
     with pytest.raises(InvalidInputError, match="expired"):
@@ -147,15 +169,14 @@ def test_status_of_another_release_may_have_more_fields(open_peer):
         (DefaultTimeout(0), {}, True),
         (0.0, {}, False),
         (DefaultTimeout(0), {"is_current": False}, False),
-        (DefaultTimeout(0), {"in_doubt_update_count": 1}, False),
     ],
 )
 def test_only_the_default_wait_for_an_update_is_extended(monkeypatch, front_end, timeout_s, changes, is_extended):
     receipt, get_status = front_end.submit_update(**UPDATE), front_end.get_status
-    monkeypatch.setattr(PeerCore, "has_mixed", lambda *_: False)
+    monkeypatch.setattr(ShareCore, "has_mixed", lambda *_: False)
 
     def publish_after_status():
-        monkeypatch.setattr(PeerCore, "has_mixed", lambda *_: True)
+        monkeypatch.setattr(ShareCore, "has_mixed", lambda *_: True)
         return dataclasses.replace(get_status(), **{"round_period_s": 10.0, "is_current": True} | changes)
 
     monkeypatch.setattr(front_end, "get_status", publish_after_status)

@@ -154,12 +154,12 @@ def test_last_peer_cannot_leave(open_peer):
     assert peer.get_status().phase == "active"
 
 
-def test_leave_hands_over_everything_and_is_permanent(open_peer, tmp_path):
-    successor = open_peer(value=1.0)
+def test_leave_keeps_the_contribution_and_is_permanent(open_peer, tmp_path):
+    successor = open_peer("successor", value=1.0)
     leaver = open_peer("leaver", value=5.0, weight=3.0, seeds=[successor.address])
     leaver.leave()
-    assert read_holdings(tmp_path / "leaver").weight_units == 0
-    assert successor.get_status().weight == 4.0
+    assert read_holdings(tmp_path / "successor").weight == 4.0
+    assert (successor.get_status().weight, successor.get_status().member_count) == (1.0, 1)
     wait_for_average([successor], 4.0)
     with pytest.raises(PeerUnavailableError):
         leaver.get_status()
@@ -167,10 +167,10 @@ def test_leave_hands_over_everything_and_is_permanent(open_peer, tmp_path):
         open_peer("leaver")
 
 
-def test_suspend_hands_over_and_opening_again_resumes(open_peer, tmp_path):
-    partner = open_peer(value=1.0)
+def test_suspend_publishes_and_opening_again_resumes(open_peer, tmp_path):
+    partner = open_peer("partner", value=1.0)
     open_peer("phone", value=5.0, weight=3.0, seeds=[partner.address]).suspend()
-    assert read_holdings(tmp_path / "phone").weight_units == 0
+    assert read_holdings(tmp_path / "partner").weight == 4.0
     partner.submit_update(create_model(4.0), update_id="while suspended")
     wait_for_average([partner, open_peer("phone", model=None)], 5.0)
 
@@ -183,11 +183,11 @@ def test_a_join_is_known_to_the_seed_once_opening_returns(open_peer, monkeypatch
     assert seed.get_ledger_report().joins[status.peer_id] == 3 * 2**64
 
 
-def test_a_listener_leaves_its_mass_to_a_dial_only_peer(open_peer):
+def test_a_listener_leaves_its_mass_to_a_dial_only_peer(open_peer, tmp_path):
     listener = open_peer(value=1.0)
-    phone = open_peer(value=5.0, weight=3.0, listen=None, seeds=[listener.address])
+    phone = open_peer("phone", value=5.0, weight=3.0, listen=None, seeds=[listener.address])
     listener.leave(timeout_s=TIMEOUT_S)
-    assert phone.get_status().weight == 4.0
+    assert read_holdings(tmp_path / "phone").weight == 4.0
     wait_for_average([phone], 4.0)
 
 

@@ -13,16 +13,26 @@ import numpy as np
 import psutil
 import pytest
 
-from pushsum import DirectoryInUseError, InvalidInputError, PeerUnavailableError, Shaping, StorageError, read_holdings
+from pushsum import (
+    DirectoryInUseError,
+    InvalidInputError,
+    PeerTimeoutError,
+    PeerUnavailableError,
+    Shaping,
+    StorageError,
+    read_holdings,
+)
 from pushsum.base.hosts import join_address
+from pushsum.core.share_core import ShareCore
 from pushsum.identity.credentials import load_credentials
 from pushsum.network.addresses import parse_address
 from pushsum.network.framing import FRAME_HEADER, MAGIC, PREAMBLE
 from pushsum.network.transport import Transport
-from pushsum.node.core import PeerCore
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.driver import MAX_INLINE_PARAMETER_COUNT, PeerDriver
+from pushsum.peer.peer import _LoopThread
 from pushsum.peer.unix_socket import connect_unix_socket
+from pushsum.peer.worker import Worker
 from pushsum.storage.files import LocalFile
 from pushsum.storage.store import Store
 from pushsum.wire.messages import MESSAGE_SERIALIZER, AuditRequest, EstimateReply, Ping
@@ -151,9 +161,38 @@ def test_cancelled_open_releases_the_directory(credentials_path, tmp_path, monke
         asyncio.run(cancel_and_reopen())
 
 
+def test_an_interrupt_just_before_the_batch_loop_starts_releases_the_directory(
+    open_peer, unreachable_seeds, monkeypatch
+):
+    interrupt_event, is_stop_scheduled = threading.Event(), threading.Event()
+    stop_thread, start_driver = _LoopThread.stop, PeerDriver._start
+
+    def report_stop(thread, *arguments):
+        schedule = thread._loop.call_soon_threadsafe
+        patch.setattr(thread._loop, "call_soon_threadsafe", lambda *each: (schedule(*each), is_stop_scheduled.set()))
+        stop_thread(thread, *arguments)
+
+    async def run_inline(_, function, *arguments, **options):
+        return function(*arguments, **options)
+
+    async def start_after_stop(driver, config):
+        interrupt_event.set()
+        assert is_stop_scheduled.wait(TIMEOUT_S)
+        # The task that cancels all others is created now, and runs before the batch loop's first step.
+        await asyncio.sleep(0)
+        await start_driver(driver, config)
+
+    with monkeypatch.context() as patch, pytest.raises(PeerTimeoutError, match="interrupt_event"):
+        patch.setattr(_LoopThread, "stop", report_stop)
+        patch.setattr(Worker, "run", run_inline)
+        patch.setattr(PeerDriver, "_start", start_after_stop)
+        open_peer("peer", listen=None, adopt=True, seeds=unreachable_seeds, interrupt_event=interrupt_event)
+    assert open_peer("peer").get_status().phase in ("joining", "active")
+
+
 def test_cancelled_long_poll_ends_its_batch_call(credentials_path, tmp_path, unreachable_seeds, monkeypatch):
     poll_times = []
-    monkeypatch.setattr(PeerCore, "has_mixed", lambda core, update_index, now: poll_times.append(now))
+    monkeypatch.setattr(ShareCore, "has_mixed", lambda core, update_index, now: poll_times.append(now))
 
     async def count_polls_in_one_batch(driver):
         poll_times.clear()
@@ -224,7 +263,7 @@ def test_disk_failure_stops_the_peer_and_acknowledges_nothing(open_peer, monkeyp
 def test_nothing_is_sent_or_answered_before_the_sync(open_peer, monkeypatch):
     peer = open_peer(model=create_model(1.0, LARGE_SIZE))
     steps, may_sync = [], threading.Event()
-    process_effects, sync = PeerCore.take_effects, LocalFile.sync
+    process_effects, sync = ShareCore.take_effects, LocalFile.sync
 
     def take_effects(core):
         steps.append("take")
@@ -235,7 +274,7 @@ def test_nothing_is_sent_or_answered_before_the_sync(open_peer, monkeypatch):
         may_sync.wait()
         sync(file)
 
-    monkeypatch.setattr(PeerCore, "take_effects", take_effects)
+    monkeypatch.setattr(ShareCore, "take_effects", take_effects)
     monkeypatch.setattr(LocalFile, "sync", sync_later)
     monkeypatch.setattr(Transport, "send_frames", lambda *_: steps.append("send"))
     with ThreadPoolExecutor(1) as pool:
@@ -253,10 +292,28 @@ def test_nothing_is_sent_or_answered_before_the_sync(open_peer, monkeypatch):
 def test_internal_error_stops_the_peer(open_peer, monkeypatch):
     peer = open_peer("peer", value=1.0)
     with monkeypatch.context() as patch:
-        patch.setattr(PeerCore, "get_checkpoint", lambda _: 1 / 0)
+        patch.setattr(ShareCore, "get_checkpoint", lambda _: 1 / 0)
         with pytest.raises(PeerUnavailableError, match="internal error: ZeroDivisionError"):
             peer.get_checkpoint()
     assert is_near(open_peer("peer").get_estimate().tensors, 1.0)
+
+
+def test_a_call_during_the_shutdown_after_a_failure_returns_once_the_directory_is_released(open_peer, monkeypatch):
+    peer, is_closing, close_transport = open_peer("peer", value=1.0), threading.Event(), Transport.close
+
+    async def close_later(transport):
+        is_closing.set()
+        await asyncio.sleep(0.3)
+        await close_transport(transport)
+
+    monkeypatch.setattr(Transport, "close", close_later)
+    monkeypatch.setattr(ShareCore, "get_checkpoint", lambda _: 1 / 0)
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(peer.get_checkpoint)
+        assert is_closing.wait(TIMEOUT_S)
+        with pytest.raises(PeerUnavailableError, match="internal error"):
+            peer.get_status()
+        assert is_near(open_peer("peer").get_estimate().tensors, 1.0)
 
 
 def test_close_during_a_transfer_leaks_and_loses_nothing(open_peer, tmp_path):
@@ -271,9 +328,11 @@ def test_close_during_a_transfer_leaks_and_loses_nothing(open_peer, tmp_path):
     first = open_peer("a", model=None)
     with open_peer("b", model=None, seeds=[first.address]):
         first.leave()
-    holdings = [read_holdings(tmp_path / name) for name in "ab"]
-    assert [holding.weight for holding in holdings] == [0.0, 2.0]
-    np.testing.assert_allclose(sum(holding.mass["kernel"] for holding in holdings), kernels.sum(axis=0), atol=1e-12)
+    holdings = read_holdings(tmp_path / "b")
+    assert holdings.weight == 2.0
+    np.testing.assert_allclose(read_holdings(tmp_path / "a", tmp_path / "b").mass["kernel"], kernels.sum(0), atol=1e-12)
+    # The leaver's rounding remainder stays on its disk.
+    assert np.linalg.norm(holdings.mass["kernel"] - kernels.sum(0)) < 1e-3 * np.linalg.norm(kernels.sum(0))
 
 
 @pytest.mark.parametrize(
@@ -294,7 +353,7 @@ def test_fuzzed_frames_do_not_disturb_averaging(open_peer, credentials_path):
     first = open_peer(value=1.0)
     second = open_peer(value=3.0, seeds=[first.address])
     rng = random.Random(0)
-    messages = [AuditRequest(), Ping(1, is_reply=False), EstimateReply((bytes(56),), 1.0)]
+    messages = [AuditRequest(), Ping(1, is_reply=False), EstimateReply((bytes(56),))]
     for _ in range(60):
         data = bytearray(b"".join(MESSAGE_SERIALIZER.encode(rng.choice(messages))))
         for _ in range(rng.randrange(3)):

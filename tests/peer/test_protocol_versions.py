@@ -34,14 +34,17 @@ extended = {
 }
 Added = dataclasses.make_dataclass("Added", added_fields)
 serializer = Serializer(typing.Union[(*extended.values(), Added)], messages.MAX_HEADER_SIZE_BYTES)
-batch.MESSAGE_SERIALIZER.encode = serializer.encode
 send_message = connections.Connections.send
 
-def send_extended_messages(self, connection, message, **options):
+def encode_extended_message(message):
     values = [getattr(message, field.name) for field in dataclasses.fields(message)]
-    for each in (Added(), extended[type(message)](*values)):
+    return serializer.encode(extended.get(type(message), Added)(*values))
+
+def send_extended_messages(self, connection, message, **options):
+    for each in (Added(), message):
         send_message(self, connection, each, **options)
 
+batch.MESSAGE_SERIALIZER.encode = encode_extended_message
 connections.Connections.send = send_extended_messages
 """
 PEER_SCRIPT = """

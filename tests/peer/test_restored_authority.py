@@ -7,10 +7,10 @@ import time
 import pytest
 
 from pushsum import CredentialsError, InvalidInputError, StorageError, sign_generation, sign_settings
+from pushsum.core.share_core import ShareCore
 from pushsum.identity.authority import open_authority
 from pushsum.identity.credentials import load_credentials
 from pushsum.identity.document_store import DocumentStore
-from pushsum.node.core import PeerCore
 from tests.peer.support import create_model, is_near, wait_for_average, wait_until
 
 
@@ -99,7 +99,7 @@ def test_two_settings_with_one_version_are_reported(swarm, open_peer, copy_autho
 
 
 @pytest.mark.parametrize(
-    ("owner", "method", "expected"), [(PeerCore, "announce_generation", 0), (DocumentStore, "install_document", 1)]
+    ("owner", "method", "expected"), [(ShareCore, "announce_generation", 0), (DocumentStore, "install_document", 1)]
 )
 def test_an_interrupted_installation_leaves_the_old_or_the_new_generation(
     swarm, open_peer, monkeypatch, owner, method, expected

@@ -7,6 +7,7 @@ import pytest
 
 from pushsum import CredentialsError, InvalidInputError, sign_settings
 from pushsum.cluster import Cluster
+from pushsum.core.node import ShareNode
 from tests.peer.support import create_model, wait_for_average, wait_until
 
 
@@ -30,7 +31,7 @@ def test_round_period_changes_on_a_running_swarm(swarm, open_peer, period_s):
     first = open_peer("first")
     peers = [first, open_peer(seeds=[first.address]), open_peer(seeds=[first.address], listen=None)]
     with open_peer("offline", seeds=[first.address]) as offline:
-        wait_until(lambda: offline.get_status().group_size == 4 and first.get_status().swarm_round_index > 20)
+        wait_until(lambda: offline.get_status().member_count == 4 and first.get_status().swarm_round_index > 20)
     before = first.get_status()
     peers[1].submit_update(create_model(4), update_id="before")
     assert first.install_settings(sign_text(swarm, f"round_period_s = {period_s}")) == 2
@@ -54,9 +55,9 @@ def test_processes_are_killed_while_the_settings_change(tmp_path):
             cluster.start_peer(index, model=create_model(1, 400))
         clients = [cluster.get_client(index) for index in range(4)]
         texts = (
-            "round_period_s = 0.2\ngroup_size = 3",
+            "round_period_s = 0.2\nmin_aggregation_count = 3",
             "round_period_s = 0.03\nmixing = 'pairs'",
-            "round_period_s = 0.1\nshare_encoding = 'float32'",
+            "round_period_s = 0.1\nupload_mode = 'plain'",
         )
         for index, text in enumerate(texts):
             clients[index + 1].submit_update(create_model(4, 400), update_id="one")
@@ -86,18 +87,19 @@ def test_two_different_versions_with_one_number_are_reported_and_a_higher_one_he
     wait_for_average([first, second], 2)
 
 
-def test_app_values_spread_without_a_new_group_and_a_replay_has_no_effect(swarm, open_peer):
+def test_app_values_spread_without_a_new_engine_and_a_replay_has_no_effect(swarm, open_peer, monkeypatch):
     first = open_peer()
     second = open_peer(seeds=[first.address])
     wait_until(lambda: second.get_status().is_current)
-    group_id = second.get_status().group_id
+    restarted_nodes = []
+    monkeypatch.setattr(ShareNode, "_restart_engine", lambda node: restarted_nodes.append(node))
     old_data, data = (
         sign_text(swarm, f"round_period_s = 0.05\nmax_update_norm = 9\n[app]\nrate = {rate}") for rate in (0.1, 0.2)
     )
     assert first.install_settings(data) == first.install_settings(old_data) == 3
     wait_for_version([second], 3)
     assert second.get_settings().app == {"rate": 0.2}
-    assert second.get_status().group_id == group_id
+    assert not restarted_nodes
 
 
 def test_device_cannot_edit_its_own_limit(swarm, swarm_factory, open_peer):

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 
-@pytest.fixture(params=["groups", "pairs"])
+@pytest.fixture(params=["auto", "pairs"])
 def swarm(swarm_factory, request):
     return swarm_factory(mixing=request.param)
 

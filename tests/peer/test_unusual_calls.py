@@ -31,8 +31,8 @@ def test_a_receipt_of_another_peer_with_the_same_id_is_refused(front_end, open_p
 
 
 def test_an_expired_receipt_is_accepted(front_end, monkeypatch):
-    monkeypatch.setattr("pushsum.ledger.receipts.MAX_RECEIPT_COUNT", 2)
-    monkeypatch.setattr("pushsum.ledger.receipts._EXPIRY_BATCH_SIZE", 1)
+    monkeypatch.setattr("pushsum.base.receipts.MAX_RECEIPT_COUNT", 2)
+    monkeypatch.setattr("pushsum.base.receipts._EXPIRY_BATCH_SIZE", 1)
     receipts = [front_end.submit_update(create_model(1), update_id=f"é {index}") for index in range(4)]
     assert front_end.wait_for_estimate(mixed_after=receipts[0]).tensors["bias"] == 4
     with pytest.raises(InvalidInputError, match="another peer"):

@@ -113,9 +113,9 @@ def test_invalid_message_closes_the_connection_and_installs_nothing(message, exp
 
 def test_a_message_that_arrives_before_a_hello_keeps_its_connection():
     core = create_swarm("a").devices["a"].node.core
-    now = core._protocol.clock.now
+    now = core.node.clock.now
     core.handle_connected(-1000, "192.0.2.1", now)
     for second in range(60):
         core.handle_progress(-1000, now + second)
         core.advance(now + second)
-    assert core._protocol.connections.get(-1000) is not None
+    assert core.node.overlay.connections.get(-1000) is not None

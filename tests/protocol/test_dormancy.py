@@ -2,29 +2,22 @@
 
 import pytest
 
-from pushsum.node.handover import Throttle
-from tests.protocol.support import (
-    assert_converges_to,
-    create_swarm,
-    get_protocol,
-    submit_update,
-    wait_until,
-)
+from pushsum.base.phases import Throttle
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
 
 
 def set_throttle(swarm, names, throttle):
     for name in names:
-        swarm.devices[name].node.throttle = throttle
-        swarm.devices[name].node.run_batch()
+        swarm.devices[name].set_throttle(throttle)
 
 
 def make_dormant(swarm, names, throttle=Throttle.HAND_OVER):
     set_throttle(swarm, names, throttle)
-    wait_until(swarm, lambda: all(swarm.devices[name].get_status().phase == "dormant" for name in names))
+    wait_until(swarm, lambda: all(swarm.devices[name].node.core.phase == "dormant" for name in names))
 
 
-@pytest.mark.parametrize(("throttle", "dormant_weight"), [(Throttle.HAND_OVER, 0), (Throttle.DISCONNECT, 1)])
-def test_a_dormant_peer_takes_no_part_and_loses_no_update(throttle, dormant_weight):
+@pytest.mark.parametrize(("throttle", "expected_value"), [(Throttle.HAND_OVER, 4), (Throttle.DISCONNECT, 3)])
+def test_a_dormant_peer_takes_no_part_and_loses_no_update(throttle, expected_value):
     swarm = create_swarm("abcd")
     submit_update(swarm, "d", 4)
     make_dormant(swarm, "d", throttle)
@@ -32,26 +25,33 @@ def test_a_dormant_peer_takes_no_part_and_loses_no_update(throttle, dormant_weig
     submit_update(swarm, "a", 8)
     swarm.run_rounds(50)
     status = swarm.devices["d"].get_status()
-    assert (status.weight, status.is_current, status.counters) == (dormant_weight, False, counters)
+    assert (status.is_current, status.counters) == (False, counters)
+    assert_converges_to(swarm, expected_value, "abc")
     set_throttle(swarm, "d", Throttle.NONE)
     assert_converges_to(swarm, 4)
 
 
-def test_members_that_hand_over_together_do_not_move_all_stripes_to_the_last_one():
-    swarm = create_swarm("abcdef", size=12, stripe_count=6)
+def test_peers_that_hand_over_together_publish_their_updates_in_full_batches():
+    swarm = create_swarm("abcdef", size=12, stripe_count=6, marker_count=64, min_aggregation_count=4)
     for name in "bcdef":
         submit_update(swarm, name, 6)
-    set_throttle(swarm, "bcdef", Throttle.HAND_OVER)
-    while not swarm.devices["b"].get_status().mixed_update_index:
-        assert swarm.devices["a"].get_status().owned_stripe_count <= 2
-        swarm.run_rounds(0.01)
+    make_dormant(swarm, "bcdef")
+    statuses = [swarm.devices[name].get_status() for name in "bcdef"]
+    assert [(each.mixed_update_index, each.counters.get("exposed_uploads", 0)) for each in statuses] == [(1, 0)] * 5
+    assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(6, rel=1e-3)
 
 
-@pytest.mark.parametrize(("has_budget", "expected_fraction"), [(False, 1 / 2), (True, 1 / 6)])
-def test_with_a_budget_dormant_peers_count_in_the_mean_of_the_steps(has_budget, expected_fraction):
-    swarm = create_swarm("abcdef")
+@pytest.mark.parametrize(("trainer_names", "expected_change"), [("ab", 1 / 2), ("abcdef", 1 / 6)])
+def test_dormant_trainers_count_in_the_mean_of_the_steps(trainer_names, expected_change):
+    swarm = create_swarm("")
+    for name in "abcdef":
+        add_peer(swarm, name, has_budget=True)
+    assert_converges_to(swarm, 1.0)
+    for name in trainer_names:
+        submit_update(swarm, name, 1.0, as_step=True)
+    assert_converges_to(swarm, 2.0)
     make_dormant(swarm, "cdef")
     swarm.run_rounds(1)
-    get_protocol(swarm, "a").steps._has_budget = has_budget
-    scale = swarm.submit_update("a", as_step=True).scale
-    assert scale / 6 == pytest.approx(expected_fraction)
+    receipt = submit_update(swarm, "a", 1.0, as_step=True)
+    assert_converges_to(swarm, 2 + expected_change, "ab")
+    assert swarm.devices["a"].get_receipt(receipt.update_id).scale / 6 == pytest.approx(expected_change)

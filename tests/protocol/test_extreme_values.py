@@ -4,10 +4,10 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, sum_counter, wait_until
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, sum_counter
 
 
-@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
 @pytest.mark.parametrize("size", [32, 400])
 def test_a_large_update_and_its_negation_leave_no_error(mixing, size):
     model, delta = (np.random.default_rng(0).normal(0, [[1], [1e7]], (2, size))).astype(np.float32)
@@ -19,7 +19,7 @@ def test_a_large_update_and_its_negation_leave_no_error(mixing, size):
     assert swarm.devices["b"].get_estimate().tensors["w"] == pytest.approx(model, abs=5e-3)
 
 
-@pytest.mark.parametrize("settings", [{}, {"group_size": 4}, {"mixing": "pairs"}])
+@pytest.mark.parametrize("settings", [{}, {"mixing": "pairs"}])
 def test_large_integers_converge_to_the_rounded_mean_and_then_cost_nothing(settings):
     model = {"counter": np.array(2 * 10**9), "table": np.random.default_rng(0).integers(0, 2 * 10**9, (60, 60))}
     change = {"counter": np.array(10), "table": np.zeros((60, 60), np.int64)}
@@ -35,7 +35,7 @@ def test_large_integers_converge_to_the_rounded_mean_and_then_cost_nothing(setti
     assert sum_counter(swarm, "payload_bytes_sent") == sent_bytes
 
 
-@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
 @pytest.mark.parametrize("dtype", ["float16", "float32", "float64"])
 def test_a_generation_keeps_its_negative_zeros(mixing, dtype):
     model = {"grid": np.array([-0.0, 0.0, 1, -2], dtype), "w": np.array([0.1, -0.0, 0.0, 1e-4], dtype)}
@@ -48,7 +48,7 @@ def test_a_generation_keeps_its_negative_zeros(mixing, dtype):
         assert all(each.tobytes() == model[name].tobytes() for name, each in device.get_estimate().tensors.items())
 
 
-@pytest.mark.parametrize("settings", [{}, {"group_size": 4}, {"mixing": "pairs"}])
+@pytest.mark.parametrize("settings", [{}, {"mixing": "pairs"}])
 @pytest.mark.parametrize("light_count", [1, 2, 7])
 @pytest.mark.parametrize(("gap_rounds", "is_dial_only", "size"), [(4, False, 8), (0, False, 8), (4, True, 400)])
 def test_the_join_of_far_heavier_peers_keeps_the_mass_of_light_ones(
@@ -65,7 +65,7 @@ def test_the_join_of_far_heavier_peers_keeps_the_mass_of_light_ones(
         assert device.get_estimate().tensors["w"].mean() == pytest.approx(-light_count / 2, rel=1e-3)
 
 
-def test_a_far_heavier_stale_peer_with_a_zero_tensor_enters_in_installments():
+def test_the_return_of_a_far_heavier_stale_peer_with_a_zero_tensor_changes_nothing():
     workload = FixedWorkload({"w": np.zeros(8), "bias": np.zeros(4)})
     swarm = create_swarm("ab", workload=workload, stripe_count=1, staleness_limit_rounds=6)
     heavy = add_peer(swarm, "heavy", 0.0, weight=1e5, is_dial_only=True)
@@ -74,7 +74,21 @@ def test_a_far_heavier_stale_peer_with_a_zero_tensor_enters_in_installments():
     swarm.run_rounds(40)
     swarm.submit_update("a", {"w": np.full(8, 10.0), "bias": np.ones(4)})
     swarm.run_rounds(40)
-    assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(5)
+    expected = swarm.devices["a"].get_estimate().tensors["w"]
+    assert expected == pytest.approx(10 / (1e5 + 2), rel=1e-3)
     heavy.start()
-    wait_until(swarm, lambda: swarm.devices["a"].get_estimate().tensors["w"].max() < 4.99)
-    assert swarm.devices["a"].get_estimate().tensors["w"].min() > 3.5
+    wait_for_convergence(swarm)
+    np.testing.assert_array_equal(heavy.get_estimate().tensors["w"], expected)
+
+
+def test_a_variance_far_below_the_rms_of_its_tensor_stays_positive():
+    variances = np.geomspace(1, 1e-30, 4000)
+    swarm = create_swarm("abcd", workload=FixedWorkload({"variance": variances}), stripe_count=1)
+    for _ in range(3):
+        for name in swarm.devices:
+            swarm.submit_update(name, {"variance": -0.9 * variances})
+        variances = 0.1 * variances
+        wait_for_convergence(swarm)
+        estimate = swarm.devices["a"].get_estimate().tensors["variance"]
+        assert (estimate > 0).all()
+        assert estimate == pytest.approx(variances, abs=1e-9)

@@ -1,23 +1,24 @@
-"""Stories of a generation switch. The oracle holds every disk to `weight * model`, and checks the audit."""
+"""A generation replaces the model on every disk, keeps the weight, and lets no earlier update back in."""
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
-from pushsum.base import tuning
 from pushsum.base.documents import DocumentKind
+from pushsum.codec.generations import encode_model
 from pushsum.errors import StaleUpdateError
-from pushsum.ledger.generations import encode_model
-from pushsum.ledger.shares import RecordsShare, WeightShare
-from pushsum.testing.simulator.convergence import ConvergenceConfig, simulate_convergence
 from pushsum.testing.simulator.documents import sign_document
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
-from pushsum.wire.messages import Delivery, PieceReply
+from pushsum.wire.messages import PieceCall
+from pushsum.wire.messages.calls import CallReply, InlinePayload
+from tests.protocol.faults import begin_unconfirmed_leave, record_messages, wait_for_phase
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
     create_swarm,
     fill_tensor,
+    get_node,
     restart_peer,
     submit_update,
     wait_for_delivery,
@@ -35,27 +36,10 @@ def wait_for_generation(swarm, names, number=1):
     wait_until(swarm, lambda: all(swarm.devices[name].state.generation_number == number for name in names))
 
 
-def stop_with_share_in_doubt(swarm, name, share_type, *, is_permanent):
-    """Stop the peer `name` in a handover, once a share of `share_type` is committed and its delivery is lost."""
-    lost = []
-
-    def drop_delivery(sender, _receiver, message):
-        shares = message.shares if sender == name and isinstance(message, Delivery) else ()
-        if any(isinstance(share, share_type) and getattr(share, "data", True) for share in shares):
-            return lost.append(message)
-        return message
-
-    swarm.network.intercept = drop_delivery
-    swarm.devices[name].hand_over(1000, is_permanent=is_permanent)
-    wait_until(swarm, lambda: lost)
-    swarm.devices[name].stop(is_power_lost=True)
-    swarm.network.intercept = None
-
-
 def test_two_peers_that_return_together_do_not_bring_the_old_model_back():
     swarm = create_swarm("abcde")
     submit_update(swarm, "d", POISON)
-    wait_for_delivery(swarm, "publish", is_lost=True)
+    wait_for_delivery(swarm, "block", is_lost=True)
     submit_update(swarm, "e", POISON)
     for name in "de":
         swarm.devices[name].stop()
@@ -65,60 +49,13 @@ def test_two_peers_that_return_together_do_not_bring_the_old_model_back():
     swarm.run_rounds(50)
     for name in "de":
         swarm.devices[name].start()
-    estimates = [swarm.devices[name].state.holding.estimate for name in "abc"]
-    assert not swarm.run_rounds(10, lambda: any(abs(estimate).max() > 20 for estimate in estimates))
+    engines = [get_node(swarm, name).engine for name in "abc"]
+    assert not swarm.run_rounds(10, lambda: any(abs(each.get_estimate()).max() > 20 for each in engines))
     assert_converges_to(swarm, MODEL_VALUE + 1)
-
-
-@pytest.mark.parametrize(("share_type", "is_permanent"), [(WeightShare, False), (RecordsShare, True)])
-def test_share_in_doubt_counts_for_its_weight_times_the_new_model(share_type, is_permanent):
-    swarm = create_swarm("abcd")
-    submit_update(swarm, "d", POISON)
-    restart_peer(swarm, "d")
-    assert_converges_to(swarm, 1 + POISON / 4)
-    stop_with_share_in_doubt(swarm, "d", share_type, is_permanent=is_permanent)
-    publish_model(swarm, "a")
-    wait_for_generation(swarm, "abc")
-    submit_update(swarm, "b", 4.0)
-    swarm.run_rounds(5)
-    swarm.devices["d"].start()
-    assert_converges_to(swarm, MODEL_VALUE + 1)
-    assert check_audit(swarm).live_weight == 4
-
-
-def test_leaver_that_switches_after_committing_its_handover_still_leaves():
-    swarm = create_swarm("abcd")
-    device = swarm.devices["d"]
-    device.hand_over(1000, is_permanent=True)
-    wait_until(swarm, lambda: not device.state.ledger.inboxes)
-    swarm.network.set_offline("d", True)
-    publish_model(swarm, "d")
-    wait_for_generation(swarm, "d")
-    assert device.state.ledger.head.incarnation in device.state.ledger.inboxes
-    swarm.install_generation("a")
-    swarm.network.heal()
-    wait_until(swarm, lambda: "d" not in swarm.devices)
-    assert_converges_to(swarm, MODEL_VALUE)
-    assert check_audit(swarm).live_weight == 4
-
-
-def test_archived_shares_are_converted_and_skip_a_generation():
-    swarm = create_swarm("abcd")
-    submit_update(swarm, "a", POISON)
-    sender, receiver = wait_for_delivery(swarm, "publish", is_lost=True)
-    swarm.devices[receiver].stop()
-    swarm.run_rounds(tuning.ARCHIVE_ROUNDS + 5)
-    assert any(outbox.archived for outbox in swarm.devices[sender].state.outboxes.values())
-    for number, value in enumerate((3.0, MODEL_VALUE), 1):
-        publish_model(swarm, sender, value)
-        wait_for_generation(swarm, swarm.devices.keys() - {receiver}, number)
-    swarm.devices[receiver].start()
-    assert_converges_to(swarm, MODEL_VALUE)
-    assert not [name for name in swarm.devices[sender].disk.list_names() if "generation-1" in name]
 
 
 @pytest.mark.parametrize("is_detected_late", [False, True])
-def test_old_disk_owes_its_weight_times_the_new_model(is_detected_late):
+def test_a_restored_disk_brings_no_update_of_an_earlier_generation_back(is_detected_late):
     swarm = create_swarm("abcd")
     submit_update(swarm, "d", POISON)
     backup = swarm.take_backup("d")
@@ -146,38 +83,18 @@ def test_crash_at_each_step_of_the_download_and_the_switch(kind):
         publish_model(swarm, "a", number)
         wait_until(swarm, lambda: device.state.download)
         device.arm_crash(kind, number)
-        wait_until(swarm, lambda: device.node is None, max_rounds=60)
+        # An idle peer writes nothing, so checkpoints provide the operations that follow those of the switch.
+        for _ in range(60):
+            if swarm.run_rounds(1, lambda: device.node is None):
+                break
+            device.call(lambda core, now: core.save_checkpoint(b"saved"))
+        assert device.node is None
         generations_at_crash.add(device.state.generation_number - number)
         device.start()
         wait_for_generation(swarm, "b", number)
         assert check_audit(swarm).live_weight == 2
     assert generations_at_crash == {-1, 0}
     assert_converges_to(swarm, number)
-
-
-def test_download_resumes_after_a_restart_and_refuses_a_wrong_piece():
-    swarm = create_swarm("ab", size=64, stripe_count=8)
-    indexes = []
-
-    def record_piece(_sender, _receiver, message):
-        if isinstance(message, PieceReply) and message.data:
-            indexes.append(message.piece_index)
-        return message
-
-    swarm.network.intercept = lambda _, __, each: replace(each, data=b"wrong") if isinstance(each, PieceReply) else each
-    publish_model(swarm, "a")
-    swarm.run_rounds(2)
-    device = swarm.devices["b"]
-    assert "fails its hash" in device.get_status().last_refusal
-    assert device.state.download.piece_mask == 0
-    swarm.network.intercept = None
-    wait_until(swarm, lambda: device.state.download.piece_mask.bit_count() == 5)
-    device.stop()
-    swarm.run_rounds(1)
-    swarm.network.intercept = record_piece
-    device.start()
-    assert_converges_to(swarm, MODEL_VALUE)
-    assert len(set(indexes)) == 3
 
 
 def test_generation_whose_model_nobody_has_stops_nothing():
@@ -192,22 +109,93 @@ def test_generation_whose_model_nobody_has_stops_nothing():
     complete_handover(swarm, "c", is_permanent=True)
 
 
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_a_peer_that_was_killed_in_a_handover_keeps_its_weight_in_the_new_generation(is_permanent):
+    swarm = create_swarm("abcd")
+    submit_update(swarm, "d", POISON)
+    restart_peer(swarm, "d")
+    assert_converges_to(swarm, 1 + POISON / 4)
+    if is_permanent:
+        begin_unconfirmed_leave(swarm, "d")
+    else:
+        submit_update(swarm, "d", POISON)
+        swarm.devices["d"].hand_over(1000, is_permanent=False)
+        wait_for_phase(swarm, "upload", is_lost=True)
+    swarm.devices["d"].stop(is_power_lost=True)
+    publish_model(swarm, "a")
+    wait_for_generation(swarm, "abc")
+    submit_update(swarm, "b", 4.0)
+    swarm.run_rounds(5)
+    swarm.devices["d"].start()
+    assert_converges_to(swarm, MODEL_VALUE + 1)
+    assert check_audit(swarm).live_weight == 4
+
+
+def test_leaver_that_switches_after_asking_its_successor_still_leaves():
+    swarm = create_swarm("abcd")
+    begin_unconfirmed_leave(swarm, "d", 1000)
+    swarm.network.set_offline("d", True)
+    publish_model(swarm, "d")
+    wait_for_generation(swarm, "d")
+    swarm.install_generation("a")
+    swarm.network.heal()
+    wait_until(swarm, lambda: "d" not in swarm.devices)
+    assert_converges_to(swarm, MODEL_VALUE)
+    audit = check_audit(swarm)
+    assert (audit.live_weight, audit.averaged_weight) == (3, 4)
+
+
+def test_a_peer_that_missed_a_block_skips_a_generation():
+    swarm = create_swarm("abcd")
+    submit_update(swarm, "a", POISON)
+    sender, receiver = wait_for_delivery(swarm, "block", is_lost=True)
+    swarm.devices[receiver].stop()
+    swarm.run_rounds(35)
+    for number, value in enumerate((3.0, MODEL_VALUE), 1):
+        publish_model(swarm, sender, value)
+        wait_for_generation(swarm, swarm.devices.keys() - {receiver}, number)
+    swarm.devices[receiver].start()
+    assert_converges_to(swarm, MODEL_VALUE)
+    assert not [name for name in swarm.devices[sender].disk.list_names() if "generation-1" in name]
+
+
+def has_piece(message):
+    reply = message.message if isinstance(message, PieceCall) else None
+    return isinstance(reply, CallReply) and bool(reply.content.payloads)
+
+
+def corrupt_piece(sender, receiver, message):
+    if not has_piece(message):
+        return message
+    content = replace(message.message.content, payloads=(InlinePayload(b"wrong"),))
+    return replace(message, message=replace(message.message, content=content))
+
+
+def test_download_resumes_after_a_restart_and_refuses_a_wrong_piece():
+    swarm = create_swarm("ab", size=64, stripe_count=8, marker_count=64)
+    swarm.network.intercept = corrupt_piece
+    publish_model(swarm, "a")
+    swarm.run_rounds(2)
+    device = swarm.devices["b"]
+    assert "fails its hash" in device.get_status().last_refusal
+    assert device.state.download.piece_mask == 0
+    swarm.network.intercept = None
+    wait_until(swarm, lambda: device.state.download.piece_mask.bit_count() == 5)
+    device.stop()
+    swarm.run_rounds(1)
+    sent = record_messages(swarm)
+    device.start()
+    assert_converges_to(swarm, MODEL_VALUE)
+    assert sum(has_piece(message) for *_, message in sent) == 3
+
+
 def test_peer_that_is_downloading_is_not_current_and_refuses_updates():
     swarm = create_swarm("abc")
-    replies = []
-    swarm.network.intercept = lambda _, receiver, each: (
-        replies.append(receiver) if isinstance(each, PieceReply) else each
-    )
+    receivers = []
+    swarm.network.intercept = lambda _, receiver, each: receivers.append(receiver) if has_piece(each) else each
     publish_model(swarm, "a")
-    wait_until(swarm, lambda: "b" in replies)
+    wait_until(swarm, lambda: "b" in receivers)
     node = swarm.devices["b"].node
     assert not node.core.get_estimate(node.now).is_current
     with pytest.raises(StaleUpdateError, match="generation 0 has been replaced"):
-        node.core.submit_update(node.core.state.holding.estimate, "late", node.now)
-
-
-def test_no_peer_uploads_the_model_more_than_a_few_times():
-    config = ConvergenceConfig(24, 2048, warmup_rounds=2, tracking_rounds=0, switch_generation=True)
-    figures = simulate_convergence(config).generation_switch
-    assert figures["current_rounds"] <= 10
-    assert figures["busiest_bytes_sent"] <= 3 * 4 * config.full_parameter_count
+        node.core.submit_update(np.ones(swarm.schema.size), "late", node.now)

@@ -2,20 +2,19 @@
 
 import pytest
 
-from pushsum.node.dispatch import Dispatcher
-from pushsum.node.life_cycle import State
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_protocol, submit_update, wait_until
+from pushsum.wire.messages import PeerDeparture
+from tests.protocol.faults import begin_unconfirmed_leave, drop_messages
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update
 
-pytestmark = pytest.mark.parametrize("mixing", ["groups", "pairs"])
+pytestmark = pytest.mark.parametrize("mixing", ["auto", "pairs"])
 
 
 def test_a_peer_that_has_met_only_a_leaver_is_not_the_last(mixing):
     swarm = create_swarm("a", mixing=mixing)
     add_peer(swarm, "b", is_dial_only=True, nat_kind="symmetric")
     assert_converges_to(swarm, 1.0)
-    swarm.devices["a"].hand_over(100.0, is_permanent=True)
-    wait_until(swarm, lambda: get_protocol(swarm, "a").life_cycle.state is State.LEAVE_CLOSING)
+    begin_unconfirmed_leave(swarm, "a", 100.0)
     swarm.network.set_offline("b", True)
     device = add_peer(swarm, "c", 7.0, is_dial_only=True, nat_kind="symmetric")
     swarm.run_rounds(0.1)
@@ -39,10 +38,9 @@ def test_the_last_peer_is_current_although_a_leaver_had_another_address_before(m
     assert_converges_to(swarm, 2.0)
 
 
-@pytest.mark.xfail(reason="H99", strict=True, raises=AssertionError)
-def test_the_last_peer_is_current_although_the_departure_notice_was_lost(mixing, monkeypatch):
-    monkeypatch.setattr(Dispatcher, "_handle_departure_notice", lambda *_: None)
+def test_the_last_peer_is_current_although_the_departure_notice_was_lost(mixing):
     swarm = create_swarm("ab", mixing=mixing)
+    drop_messages(swarm, PeerDeparture)
     complete_handover(swarm, "b", is_permanent=True)
     swarm.run_rounds(60)
     assert swarm.devices["a"].get_estimate().is_current

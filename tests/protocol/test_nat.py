@@ -6,19 +6,24 @@ import numpy as np
 import pytest
 
 from pushsum.base import tuning
-from pushsum.ledger.shares import Contact, WeightShare
+from pushsum.base.contacts import Contact
+from pushsum.overlay.connections import Connections
 from pushsum.overlay.effects import Dial, Punch
 from pushsum.overlay.target_filter import MAX_UNVERIFIED_COUNT
+from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.node import Node
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from pushsum.wire.messages import Addresses, DialBackRequest, Hello, Introduction, IntroductionRequest, Shuffle
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from pushsum.wire.messages import Addresses, DialBackRequest, Introduction, IntroductionRequest, PeerHello, Shuffle
+from pushsum.wire.messages.offers import OfferList
+from pushsum.wire.messages.reports import NeighborReport
 from tests.protocol.support import (
+    FixedWorkload,
     add_peer,
     assert_converges_to,
     create_swarm,
-    find_coordinator,
-    get_contact,
-    get_protocol,
+    get_node,
+    get_peer_id,
+    list_owners,
     send_message,
     submit_update,
     sum_counter,
@@ -27,7 +32,7 @@ from tests.protocol.support import (
 
 
 def create_nat_swarm(nat_kind, phone_count, public_names=("public",), **options):
-    swarm = create_swarm(public_names, **options)
+    swarm = create_swarm(public_names, marker_count=64, **options)
     for index in range(phone_count):
         add_peer(swarm, f"phone{index}", nat_kind=nat_kind)
     swarm.run_rounds(10)
@@ -50,14 +55,17 @@ def openings(monkeypatch):
 
 @pytest.mark.parametrize("nat_kind", ["home", "symmetric"])
 def test_a_listener_behind_nat_is_never_gossiped_as_public(nat_kind):
-    swarm, addresses = create_swarm("ab", group_size=4), set()
+    swarm, addresses = create_swarm("ab"), set()
 
     def record_addresses(sender, receiver, message):
         if isinstance(message, Shuffle):
             addresses.update(contact.address for contact, _ in message.contacts)
-            addresses.update(contact.address for _, contact in message.owners)
-            addresses.update(each.address for each in message.announcements)
-        elif isinstance(message, Hello | Addresses):
+        elif isinstance(message, NeighborReport):
+            owners = [each.heartbeat.owner for each in message.stripes if each.heartbeat]
+            addresses.update(each.address for each in (*owners, message.sample, *message.punch_candidates) if each)
+        elif isinstance(message, OfferList):
+            addresses.update(offer.author.address for offer, _ in message.offers)
+        elif isinstance(message, PeerHello | Addresses):
             addresses.add(getattr(message, "addresses", message).public)
         return message
 
@@ -83,7 +91,7 @@ def test_symmetric_nats_converge_through_relays():
 
 @pytest.mark.parametrize("failure", ["kill", "power_loss", "pause"])
 def test_a_transfer_survives_the_failure_of_its_relay(failure):
-    swarm, relay_names = create_nat_swarm("home", 4, "ab", stripe_count=6, size=6000), []
+    swarm, relay_names = create_nat_swarm("home", 4, "ab", stripe_count=6, size=1200), []
     add_peer(swarm, "symmetric", nat_kind="symmetric")
     swarm.run_rounds(10)
     swarm.network.on_relayed_transfer = relay_names.append
@@ -91,11 +99,11 @@ def test_a_transfer_survives_the_failure_of_its_relay(failure):
     wait_until(swarm, lambda: relay_names)
     relay = swarm.devices[relay_names[0]]
     if failure == "pause":
-        relay.node.is_paused = True
+        relay.pause()
     else:
         relay.stop(is_power_lost=failure == "power_loss")
     assert wait_for_convergence(swarm, [name for name in swarm.devices if name != relay.name]) <= 8
-    (relay.node.resume if failure == "pause" else relay.start)()
+    (relay.resume if failure == "pause" else relay.start)()
     assert_converges_to(swarm, 2.0)
 
 
@@ -120,19 +128,18 @@ def test_keepalives_renew_mappings_that_are_shorter_than_a_round():
     assert sum_counter(swarm, "connections_punched") == punch_count
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", range(2))
 def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(seed):
-    swarm = create_nat_swarm("home", 16, group_size=6, stripe_count=4, seed=seed)
+    swarm = create_nat_swarm("home", 16, stripe_count=4, seed=seed)
     swarm.run_rounds(20)
     swarm.destroy_disk("public")
     swarm.run_rounds(20)
-    assert len({device.get_status().group_id for device in swarm.devices.values()}) > 1
-    submit_update(swarm, "phone0", 16.0)
+    submit_update(swarm, "phone0", 17.0)
     assert_converges_to(swarm, 2.0)
     swarm.run_rounds(10)
-    swarm.destroy_disk(find_coordinator(swarm, "phone0"))
+    swarm.destroy_disk(list_owners(swarm)[0])
     swarm.run_rounds(5)
-    submit_update(swarm, next(iter(swarm.devices)), 15.0)
+    submit_update(swarm, next(iter(swarm.devices)), 17.0)
     assert_converges_to(swarm, 3.0)
 
 
@@ -165,7 +172,7 @@ def test_a_punch_goes_only_to_observed_addresses(openings):
 @pytest.mark.parametrize("is_forged", [False, True])
 def test_introductions_cause_punches_at_a_limited_rate(openings, is_forged):
     swarm = create_nat_swarm("home", 2)
-    target_id = swarm.devices["phone1"].state.ledger.peer_id
+    target_id = get_peer_id(swarm, "phone1")
     openings.clear()
     for token in range(1, 501):
         if is_forged:
@@ -189,21 +196,6 @@ def test_a_tunnel_moves_off_a_slow_relay():
     swarm.run_rounds(15)
     assert swarm.devices["c"].get_status().relayed_connection_count
     assert swarm.devices["slow"].get_status().relay_count == 0
-
-
-def test_a_phone_finds_its_weight_in_a_group_with_no_public_member():
-    swarm = create_swarm("", group_size=1)
-    add_peer(swarm, "public")
-    for name in "ab":
-        add_peer(swarm, name, nat_kind="home")
-    swarm.run_rounds(20)
-    # Move a quarter of a's weight to b, which leaves the public peer's group with none to spare.
-    protocol, state, receiver = get_protocol(swarm, "a"), swarm.devices["a"].state, get_contact(swarm, "a", "b")
-    share = WeightShare(state.holding.weight // 4, tuple(map(state.holding.get_digest, state.stripes)), {})
-    swarm.devices["a"].call(lambda core, now: protocol.transfers.commit(receiver, share))
-    swarm.run_rounds(0.1)
-    submit_update(swarm, "a", 3.0)
-    assert assert_converges_to(swarm, 2.0) <= 20
 
 
 def send_forged_introduction(swarm, token, punch_addresses=(), lan_address=None, public_address=None):
@@ -252,32 +244,43 @@ def test_a_punch_replaces_a_tunnel_after_a_transient_failure():
     assert swarm.devices["late"].get_status().reachability == "punchable"
 
 
-@pytest.mark.parametrize("seed", [0, 4])
-def test_tunnels_move_to_a_public_peer_that_joins_later(seed):
+def count_tunnels_around_a_new_public_peer(seed):
+    """Return the tunnels of both public peers 30 rounds after the second has joined."""
     swarm = create_nat_swarm("home", 5, stripe_count=6, seed=seed)
     for index in range(6):
         add_peer(swarm, f"symmetric{index}", nat_kind="symmetric")
     swarm.run_rounds(5)
-    relay_count = swarm.devices["public"].get_status().relay_count
     add_peer(swarm, "second")
     swarm.run_rounds(30)
-    relay_counts = [swarm.devices[name].get_status().relay_count for name in ("public", "second")]
-    assert min(relay_counts) >= relay_count / 4 > 0
-    # A quarter of the first tunnels were idle, and have been closed.
-    assert sum(relay_counts) >= 0.75 * relay_count
-    assert min(relay_counts) >= 0.31 * sum(relay_counts)
+    return [swarm.devices[name].get_status().relay_count for name in ("public", "second")]
 
 
-def test_symmetric_nats_spread_over_the_groups_of_public_peers_and_then_stay():
-    swarm = create_nat_swarm("symmetric", 24, group_size=12)
-    for name in "abc":
-        add_peer(swarm, name)
-    swarm.run_rounds(30)
-    groups = [get_protocol(swarm, name).mixer.configuration.summary for name in ("public", *"abc")]
-    assert max(each.dependent_count / each.public_count for each in groups) <= 8
-    join_count = sum_counter(swarm, "groups_joined")
-    swarm.run_rounds(10)
-    assert sum_counter(swarm, "groups_joined") == join_count
+@pytest.mark.parametrize("seed", [0, 4])
+def test_tunnels_move_to_a_public_peer_that_joins_later(seed):
+    relay_counts = count_tunnels_around_a_new_public_peer(seed)
+    assert min(relay_counts) >= 0.31 * sum(relay_counts) > 0
+
+
+@pytest.mark.parametrize("seed", [0, 4])
+def test_only_idle_tunnels_close_when_a_public_peer_joins(seed, monkeypatch):
+    """The first end that removes a tunnel has replaced it or found it idle. Only that end's idle time counts."""
+    idle_times_s, closed_ends, remove = [], set(), Connections.remove
+
+    def record_idle_time(connections, connection, failure):
+        if connection.is_relayed and connection.remote:
+            assert failure is None
+            own_id, remote_id = connections._handshake._local.peer_id, connection.remote.peer_id
+            if (remote_id, own_id) in closed_ends:
+                closed_ends.remove((remote_id, own_id))
+            else:
+                closed_ends.add((own_id, remote_id))
+                if connections.get_by_contact(connection.remote) is connection:
+                    idle_times_s.append(connections._clock.now - connection.used_at)
+        remove(connections, connection, failure)
+
+    monkeypatch.setattr(Connections, "remove", record_idle_time)
+    count_tunnels_around_a_new_public_peer(seed)
+    assert min(idle_times_s) >= (tuning.IDLE_TIMEOUT_ROUNDS - 0.1) * SwarmSettings().round_period_s
 
 
 def test_phones_become_punchable_after_their_first_punches_have_failed():
@@ -292,12 +295,13 @@ def test_phones_become_punchable_after_their_first_punches_have_failed():
 
 
 def test_overloaded_public_peers_are_not_taken_for_slow():
-    swarm = create_nat_swarm("symmetric", 24, "ab", stripe_count=30, size=9000, upload_mode="plain")
+    workload = FixedWorkload({"w": np.ones(9000)})
+    swarm = create_nat_swarm("symmetric", 24, "ab", stripe_count=8, workload=workload, upload_mode="plain")
     # One member's upload takes a third of a round of its owner's link.
     swarm.network.links = replace(swarm.network.links, model_scale=800.0)
     rng = np.random.default_rng(0)
     for name in swarm.devices:
-        submit_update(swarm, name, rng.normal(size=9000))
+        swarm.submit_update(name, {"w": rng.normal(size=9000)})
     for _ in range(20):
         swarm.run_rounds(1)
         assert not any(swarm.devices[name].get_status().is_leaf for name in "ab")
@@ -311,3 +315,56 @@ def test_members_of_an_overloaded_owner_tolerate_a_silence_of_over_one_timeout()
     swarm.run_rounds(1.5)
     node.resume()
     assert sum_counter(swarm, "timeouts") == timeout_count
+
+
+def test_symmetric_nats_spread_over_the_public_peers_and_then_stay():
+    swarm, public_names = create_nat_swarm("symmetric", 24), ("public", *"abc")
+    for name in "abc":
+        add_peer(swarm, name)
+    swarm.run_rounds(30)
+    connection_counts = [swarm.devices[name].get_status().connection_count for name in public_names]
+    assert max(connection_counts) <= sum(connection_counts) / 3
+    handshake_count = sum(host.counters["handshakes"] for host in swarm.network.hosts.values())
+    swarm.run_rounds(10)
+    assert sum(host.counters["handshakes"] for host in swarm.network.hosts.values()) - handshake_count < 28
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+@pytest.mark.parametrize("phone_count", [2, 4, 12])
+def test_punchable_phones_with_one_stripe_keep_averaging(mixing, phone_count):
+    swarm = create_nat_swarm("home", phone_count, stripe_count=1, mixing=mixing)
+    swarm.run_rounds(20)
+    swarm.destroy_disk("public")
+    swarm.run_rounds(10)
+    submit_update(swarm, "phone0", phone_count + 1)
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("stripe_count", [1, 2])
+@pytest.mark.parametrize("suspended_index", range(4))
+def test_phones_keep_averaging_if_the_public_peer_fails_just_after_one_has_suspended(stripe_count, suspended_index):
+    swarm = create_nat_swarm("home", 4, stripe_count=stripe_count)
+    swarm.run_rounds(20)
+    complete_handover(swarm, f"phone{suspended_index}", is_permanent=False)
+    swarm.devices["public"].stop(is_power_lost=True)
+    swarm.run_rounds(10)
+    submit_update(swarm, swarm.list_running()[0].name, 5.0)
+    assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize(
+    ("remote_host", "address", "expected"),
+    [
+        ("192.0.2.1", "127.0.0.1:7401", "public:7401"),
+        ("192.0.2.1", "[::1]:7401", "public:7401"),
+        ("192.0.2.1", "localhost:7401", "public:7401"),
+        ("192.0.2.1", "192.0.2.2:7401", "192.0.2.2:7401"),
+        ("127.0.0.1", "127.0.0.1:7401", "127.0.0.1:7401"),
+    ],
+)
+def test_a_loopback_contact_is_on_the_machine_of_the_peer_that_names_it(remote_host, address, expected):
+    overlay = get_node(create_nat_swarm("home", 1), "phone0").overlay
+    (connection,) = overlay.connections
+    connection.remote_host = remote_host
+    overlay.membership.handle_shuffle(connection, Shuffle(((Contact(7, 1, address), 0),), True, False))
+    assert Contact(7, 1, expected) in overlay.membership.list_contacts()

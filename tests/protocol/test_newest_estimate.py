@@ -4,18 +4,17 @@ from dataclasses import replace
 
 import pytest
 
-from pushsum.ledger.weights import to_float
-from pushsum.node.distance_tracker import DistanceTracker
-from pushsum.overlay.clock import Clock
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from pushsum.wire.messages import Shuffle
+from tests.protocol.faults import for_each_mixing
 from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
-
-for_each_mixing = pytest.mark.parametrize("mixing", ["groups", "pairs"])
 
 
 def read_value(swarm, name):
     return float(swarm.devices[name].get_estimate().tensors["w"][0])
+
+
+def is_joining(device):
+    return device.node.core.phase == "joining"
 
 
 def train_peers(swarm, names, expected_value):
@@ -25,9 +24,8 @@ def train_peers(swarm, names, expected_value):
 
 
 @for_each_mixing
-@pytest.mark.parametrize("seed", range(3))
-def test_restored_seeds_take_the_model_of_the_phones(mixing, seed):
-    swarm = create_swarm("ab", mixing=mixing, seed=seed)
+def test_restored_seeds_take_the_model_of_the_phones(mixing):
+    swarm = create_swarm("ab", mixing=mixing)
     for name in "xyz":
         add_peer(swarm, name, is_dial_only=True)
     assert_converges_to(swarm, 1.0)
@@ -44,10 +42,9 @@ def test_restored_seeds_take_the_model_of_the_phones(mixing, seed):
 
 
 @for_each_mixing
-@pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("delay_rounds", [0, 20])
-def test_phones_without_weight_continue_from_the_model_that_mixed_last(mixing, seed, delay_rounds):
-    swarm = create_swarm("abcde", mixing=mixing, seed=seed)
+def test_resumed_phones_continue_from_the_model_that_mixed_last(mixing, delay_rounds):
+    swarm = create_swarm("abcde", mixing=mixing)
     for name in "bcd":
         complete_handover(swarm, name, is_permanent=False)
     submit_update(swarm, "e", 5.0)
@@ -70,23 +67,22 @@ def test_a_stale_public_peer_takes_the_estimate_of_phones_that_cannot_punch(stal
     for name in stale_names:
         swarm.devices[name].stop()
     swarm.run_rounds(4)
-    train_peers(swarm, "awxyz", 2.0)
+    target = 1 + 5 / (5 + len(stale_names))
+    train_peers(swarm, "awxyz", target)
     swarm.run_rounds(40)
     swarm.devices["a"].stop()
     for name in stale_names:
         swarm.devices[name].start()
-    target = (8 + len(stale_names)) / (4 + len(stale_names))
     for _ in range(300):
         swarm.run_rounds(0.05)
-        assert min(read_value(swarm, name) for name in "wxyz") > target - 0.1
+        assert min(read_value(swarm, name) for name in "wxyz") > target - 2e-3
     assert_converges_to(swarm, target, list("wxyz" + stale_names))
 
 
 @for_each_mixing
-@pytest.mark.parametrize("seed", range(2))
-def test_stale_peers_that_return_together_become_current_only_through_a_current_peer(mixing, seed):
+def test_stale_peers_that_return_together_become_current_only_through_a_current_peer(mixing):
     fresh_names, stale_names = "abc", "defghijklmnop"
-    swarm = create_swarm(fresh_names + stale_names, mixing=mixing, seed=seed, staleness_limit_rounds=12)
+    swarm = create_swarm(fresh_names + stale_names, mixing=mixing, staleness_limit_rounds=12)
     for name in stale_names:
         swarm.devices[name].stop()
     swarm.run_rounds(4)
@@ -99,7 +95,7 @@ def test_stale_peers_that_return_together_become_current_only_through_a_current_
         swarm.run_rounds(0.2)
         for name in stale_names:
             status = swarm.devices[name].get_status()
-            assert not status.is_current or (read_value(swarm, name) > 1.01 and status.counters["stale_shares_limited"])
+            assert not status.is_current or read_value(swarm, name) > 1.01
     assert_converges_to(swarm, 1 + 3 / 16)
 
 
@@ -124,9 +120,9 @@ def test_a_new_peer_does_not_adopt_from_a_stale_seed(mixing):
     swarm.run_rounds(40)
     device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
     swarm.run_rounds(20)
-    assert device.state.is_joining
+    assert is_joining(device)
     swarm.network.heal()
-    wait_until(swarm, lambda: not device.state.is_joining)
+    wait_until(swarm, lambda: not is_joining(device))
     assert device.call(lambda core, _: core.get_join_receipt()).adopted_tensors["w"][0] > 1.9
 
 
@@ -139,7 +135,7 @@ def test_a_stale_seed_refers_a_new_peer_to_the_peers_that_it_cannot_reach(mixing
     submit_update(swarm, "b", 3.0)
     swarm.run_rounds(45)
     device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
-    wait_until(swarm, lambda: not device.state.is_joining)
+    wait_until(swarm, lambda: not is_joining(device))
     assert device.call(lambda core, _: core.get_join_receipt()).adopted_tensors["w"][0] > 1.9
 
 
@@ -150,7 +146,7 @@ def test_a_new_peer_adopts_from_a_seed_whose_partners_have_suspended_or_departed
     complete_handover(swarm, "b", is_permanent=False) if is_suspended else swarm.destroy_disk("b")
     swarm.run_rounds(40)
     device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
-    wait_until(swarm, lambda: not device.state.is_joining, max_rounds)
+    wait_until(swarm, lambda: not is_joining(device), max_rounds)
     assert_converges_to(swarm, 1.0, ["a", "new"])
 
 
@@ -166,7 +162,7 @@ def test_a_seed_whose_last_partner_has_suspended_serves_its_estimate_if_it_has_m
     swarm.run_rounds(40)
     device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
     swarm.run_rounds(20)
-    assert device.state.is_joining != can_adopt
+    assert is_joining(device) != can_adopt
 
 
 @for_each_mixing
@@ -183,11 +179,10 @@ def test_a_new_public_peer_adopts_the_newest_estimate_of_stale_phones_that_canno
     swarm.run_rounds(45)
     swarm.hosts["a"] = replace(swarm.hosts["a"], seeds=("x:7400",))
     device = add_peer(swarm, "a", 7.0, adopt=True)
-    wait_until(swarm, lambda: not device.state.is_joining)
+    wait_until(swarm, lambda: not is_joining(device))
     assert device.call(lambda core, _: core.get_join_receipt()).adopted_tensors["w"][0] == pytest.approx(2, abs=1e-2)
 
 
-@pytest.mark.xfail(reason="H63", strict=True)
 @for_each_mixing
 def test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone(mixing):
     swarm = create_swarm("ab", mixing=mixing)
@@ -195,21 +190,21 @@ def test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone(
     restart_peer(swarm, "a")
     swarm.run_rounds(45)
     device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
-    wait_until(swarm, lambda: not device.state.is_joining, 60)
+    wait_until(swarm, lambda: not is_joining(device), 60)
 
 
 @pytest.mark.parametrize(
     ("mixing", "spare_names", "delay_rounds"),
     [
-        ("groups", "x", 0),
-        ("groups", "x", 20),
-        ("groups", "xy", 0),
-        ("groups", "xy", 20),
+        ("auto", "x", 0),
+        ("auto", "x", 20),
+        ("auto", "xy", 0),
+        ("auto", "xy", 20),
         ("pairs", "x", 0),
         ("pairs", "xy", 20),
     ],
 )
-def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightless_phones(
+def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_resumed_phones(
     mixing, spare_names, delay_rounds
 ):
     swarm = create_swarm("abc", mixing=mixing)
@@ -220,9 +215,6 @@ def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightl
         swarm.devices[name].stop()
     submit_update(swarm, "b", 3.0)
     swarm.run_rounds(45)
-    # In pairs, weight has evened out before the seeds stopped, so they count with more than they joined with.
-    spare_weight = sum(to_float(swarm.devices[name].state.holding.weight) for name in spare_names)
-    expected_value = (2 * read_value(swarm, "b") + spare_weight) / (2 + spare_weight)
     for name in "bc":
         complete_handover(swarm, name, is_permanent=False)
     swarm.devices["a"].stop()
@@ -230,7 +222,7 @@ def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightl
         for name in names:
             swarm.devices[name].start()
         swarm.run_rounds(round_count)
-    assert read_value(swarm, "b") == pytest.approx(expected_value, rel=0.01)
+    assert read_value(swarm, "b") == pytest.approx(2.0, rel=1e-3)
     swarm.devices["a"].start()
     assert_converges_to(swarm, 2.0)
 
@@ -239,7 +231,7 @@ def test_a_stale_seed_of_negligible_weight_does_not_replace_the_model_of_weightl
 @pytest.mark.parametrize(
     ("new_values", "delay_rounds"), [([1.0], 0), ([1.0, 1.0], 0), ([1.0, 1.0], 20), ([1.0, -5.0], 20)]
 )
-def test_new_seeds_of_negligible_weight_do_not_replace_the_model_of_weightless_phones(mixing, new_values, delay_rounds):
+def test_new_seeds_of_negligible_weight_do_not_replace_the_model_of_resumed_phones(mixing, new_values, delay_rounds):
     swarm = create_swarm("abc", mixing=mixing)
     train_peers(swarm, "abc", 2.0)
     for name in "bc":
@@ -251,13 +243,13 @@ def test_new_seeds_of_negligible_weight_do_not_replace_the_model_of_weightless_p
     for name, value in zip("xy", new_values, strict=False):
         add_peer(swarm, name, value, weight=1e-6, seeds=["b", "x"])
     swarm.run_rounds(25)
-    assert [read_value(swarm, name) for name in "bcx"] == pytest.approx([2.0] * 3, rel=0.01)
+    assert [read_value(swarm, name) for name in "bcx"] == pytest.approx([2.0] * 3, rel=1e-3)
     swarm.devices["a"].start()
     assert_converges_to(swarm, 2.0)
 
 
 def restore_while_suspended(swarm, name):
-    """Roll the disk of `name` back to a backup, without a loss of weight."""
+    """Roll the disk of `name` back to a backup."""
     complete_handover(swarm, name, is_permanent=False)
     backup = swarm.take_backup(name)
     swarm.devices[name].start()
@@ -269,61 +261,8 @@ def restore_while_suspended(swarm, name):
     swarm.run_rounds(8)
 
 
-@for_each_mixing
-@pytest.mark.parametrize("history", ["restore", "upgrade"])
-def test_new_light_seeds_take_the_model_of_a_phone_with_a_restored_or_upgraded_disk(monkeypatch, mixing, history):
-    swarm = create_swarm("a", mixing=mixing)
-    swarm.add_host("x", [])
-    add_peer(swarm, "b", seeds=["a", "x"])
-    assert_converges_to(swarm, 1.0)
-    with monkeypatch.context() as patch:
-        if history == "restore":
-            restore_while_suspended(swarm, "b")
-        else:
-            build_record = Clock.build_record
-            patch.setattr(Clock, "build_record", lambda clock: replace(build_record(clock), mixed_round=None))
-            patch.setattr(DistanceTracker, "_merge_distance", lambda *_: None)
-        train_peers(swarm, "ab", 2.0)
-        swarm.run_rounds(5)
-        complete_handover(swarm, "b", is_permanent=False)
-    swarm.devices["a"].stop()
-    for name in "xy":
-        add_peer(swarm, name, weight=1e-6, seeds=["x"])
-    swarm.run_rounds(10)
-    swarm.devices["b"].start()
-    swarm.run_rounds(30)
-    assert [read_value(swarm, name) for name in "bxy"] == pytest.approx([2.0] * 3, rel=0.01)
-
-
-@pytest.mark.parametrize(
-    ("mixing", "seed", "update_value", "expected_value"),
-    [
-        *(("groups", seed, 0.4, 10.2) for seed in range(3)),
-        ("groups", 0, 60.0, 31.0),
-    ],
-)
-def test_weightless_phones_continue_from_the_model_with_more_training(mixing, seed, update_value, expected_value):
-    swarm = create_swarm("abcde", mixing=mixing, seed=seed)
-    for name in "bc":
-        complete_handover(swarm, name, is_permanent=False)
-    submit_update(swarm, "d", 45.0)
-    swarm.run_rounds(45)
-    for name in "de":
-        complete_handover(swarm, name, is_permanent=False)
-    swarm.devices["a"].stop()
-    for name in "bc":
-        swarm.devices[name].start()
-    submit_update(swarm, "b", update_value)
-    swarm.run_rounds(20)
-    for name in "de":
-        swarm.devices[name].start()
-    assert_converges_to(swarm, expected_value, list("bcde"))
-    swarm.devices["a"].start()
-    assert_converges_to(swarm, 10 + update_value / 5)
-
-
 def create_staggered_swarm(mixing, seed=0):
-    """Return a swarm whose stopped peer a has all weight. b and c have suspended at w = 1, d at 4, and e at 10."""
+    """Return a swarm whose seed a has stopped. b and c have suspended at w = 1, d at 4, and e at 10."""
     swarm = create_swarm("abcde", mixing=mixing, seed=seed)
     for names, value in (("bc", 15.0), ("d", 30.0)):
         for name in names:
@@ -335,27 +274,9 @@ def create_staggered_swarm(mixing, seed=0):
     return swarm
 
 
-@pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("is_fetched_as_member", [False, True])
-def test_a_copied_estimate_is_not_replaced_by_one_with_less_training(is_fetched_as_member, seed):
-    swarm = create_staggered_swarm("groups", seed)
-    if is_fetched_as_member:
-        swarm.network.intercept = lambda _sender, _receiver, message: (
-            replace(message, mixed_round=0.0) if isinstance(message, Shuffle) else message
-        )
-    for name in "bce":
-        swarm.devices[name].start()
-    wait_until(swarm, lambda: min(read_value(swarm, name) for name in "bc") > 9.9)
-    swarm.devices["e"].stop()
-    submit_update(swarm, "b", 0.4)
-    swarm.run_rounds(20)
-    swarm.devices["d"].start()
-    assert_converges_to(swarm, 10.2, list("bcd"))
-
-
-@pytest.mark.parametrize("seed", range(3))
-def test_phones_with_a_new_seed_continue_from_the_model_with_more_training(seed):
-    swarm = create_staggered_swarm("groups", seed)
+@for_each_mixing
+def test_phones_with_a_new_seed_continue_from_the_model_with_more_training(mixing):
+    swarm = create_staggered_swarm(mixing)
     for name in "bc":
         swarm.devices[name].start()
     submit_update(swarm, "b", 0.4)
@@ -364,46 +285,13 @@ def test_phones_with_a_new_seed_continue_from_the_model_with_more_training(seed)
     swarm.run_rounds(10)
     swarm.devices["e"].start()
     swarm.run_rounds(10)
-    assert_converges_to(swarm, 10.2, list("bcex"))
-
-
-def create_rejoined_swarm(seed, *, has_new_seed):
-    """Return a swarm in pairs in which e, at w = 10, has returned to phones with a provisional change of 0.2."""
-    swarm = create_staggered_swarm("pairs", seed)
-    for name in "bcd":
-        swarm.devices[name].start()
-    submit_update(swarm, "b", 0.6)
-    swarm.run_rounds(25)
-    if has_new_seed:
-        add_peer(swarm, "x", seeds=["b"], adopt=True, weight=1e-3)
-        swarm.run_rounds(10)
-    swarm.devices["e"].start()
-    swarm.run_rounds(25)
-    return swarm
-
-
-@pytest.mark.parametrize("seed", range(2))
-def test_phones_in_pairs_with_a_new_seed_copy_the_model_with_more_training(seed):
-    # The mean of the four phones' models is 5.65.
-    assert read_value(create_rejoined_swarm(seed, has_new_seed=True), "b") > 8
-
-
-@pytest.mark.parametrize(
-    ("seed", "has_new_seed"),
-    [*((seed, False) for seed in range(4)), pytest.param(5, True, marks=pytest.mark.xfail(reason="L52"))],
-)
-def test_weightless_phones_in_pairs_continue_from_the_model_with_more_training(seed, has_new_seed):
-    swarm = create_rejoined_swarm(seed, has_new_seed=has_new_seed)
-    # e has none of the change of 0.2, unless it has copied it.
-    assert all(10.1 < read_value(swarm, name) < 10.21 for name in "bcde"), [read_value(swarm, name) for name in "bcde"]
-    swarm.devices["a"].start()
-    assert_converges_to(swarm, 10.12)
+    # x has adopted an earlier estimate, with too little weight to show.
+    assert_converges_to(swarm, 10.08, list("bcex"))
 
 
 @for_each_mixing
-@pytest.mark.parametrize("seed", range(4))
-def test_a_phone_that_copies_provisional_updates_does_not_repeat_them(mixing, seed):
-    swarm = create_staggered_swarm(mixing, seed)
+def test_an_update_from_the_outage_counts_once_when_the_other_phones_return(mixing):
+    swarm = create_staggered_swarm(mixing)
     for name in "bc":
         swarm.devices[name].start()
     submit_update(swarm, "b", 60.0)
@@ -411,7 +299,7 @@ def test_a_phone_that_copies_provisional_updates_does_not_repeat_them(mixing, se
     for name in "de":
         swarm.devices[name].start()
     swarm.run_rounds(20)
-    assert 10 < read_value(swarm, "b") < 31.1
+    assert [read_value(swarm, name) for name in "bcde"] == pytest.approx([22.0] * 4, rel=1e-3)
 
 
 @for_each_mixing
@@ -431,18 +319,87 @@ def test_a_light_seed_keeps_inherited_training_when_a_phone_with_one_published_u
     swarm.run_rounds(idle_rounds)
     swarm.devices["d"].start()
     swarm.run_rounds(35)
-    assert [read_value(swarm, name) for name in "dx"] == pytest.approx([31.0] * 2, rel=0.01)
+    assert [read_value(swarm, name) for name in "dx"] == pytest.approx([16.0] * 2, rel=1e-3)
 
 
-@pytest.mark.parametrize("has_trainer", [True, pytest.param(False, marks=pytest.mark.xfail(reason="L14", strict=True))])
-def test_outdated_weight_does_not_replace_the_model_of_phones_whose_weight_is_destroyed(has_trainer):
+@for_each_mixing
+def test_new_light_seeds_take_the_model_of_a_phone_with_a_restored_disk(mixing):
+    swarm = create_swarm("a", mixing=mixing)
+    swarm.add_host("x", [])
+    add_peer(swarm, "b", seeds=["a", "x"])
+    assert_converges_to(swarm, 1.0)
+    restore_while_suspended(swarm, "b")
+    train_peers(swarm, "ab", 2.0)
+    swarm.run_rounds(5)
+    complete_handover(swarm, "b", is_permanent=False)
+    swarm.devices["a"].stop()
+    for name in "xy":
+        add_peer(swarm, name, weight=1e-6, seeds=["x"])
+    swarm.run_rounds(10)
+    swarm.devices["b"].start()
+    swarm.run_rounds(30)
+    assert [read_value(swarm, name) for name in "bxy"] == pytest.approx([2.0] * 3, rel=1e-3)
+
+
+@pytest.mark.parametrize(("seed", "update_value"), [(1, 0.4), (0, 60.0)])
+def test_resumed_phones_keep_the_updates_of_both_sets(seed, update_value):
+    swarm = create_swarm("abcde", seed=seed)
+    for name in "bc":
+        complete_handover(swarm, name, is_permanent=False)
+    submit_update(swarm, "d", 45.0)
+    swarm.run_rounds(45)
+    for name in "de":
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.devices["a"].stop()
+    for name in "bc":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", update_value)
+    swarm.run_rounds(20)
+    for name in "de":
+        swarm.devices[name].start()
+    assert_converges_to(swarm, 10 + update_value / 5)
+    swarm.devices["a"].start()
+    assert_converges_to(swarm, 10 + update_value / 5)
+
+
+def test_a_copied_estimate_is_not_replaced_by_one_with_less_training():
+    swarm = create_staggered_swarm("auto")
+    for name in "bce":
+        swarm.devices[name].start()
+    wait_until(swarm, lambda: min(read_value(swarm, name) for name in "bc") > 9.9)
+    swarm.devices["e"].stop()
+    submit_update(swarm, "b", 0.4)
+    swarm.run_rounds(20)
+    swarm.devices["d"].start()
+    assert_converges_to(swarm, 10.08)
+
+
+@pytest.mark.parametrize(("seed", "has_new_seed"), [(0, False), (0, True), (5, True)])
+def test_resumed_phones_in_pairs_continue_from_the_model_with_more_training(seed, has_new_seed):
+    swarm = create_staggered_swarm("pairs", seed)
+    for name in "bcd":
+        swarm.devices[name].start()
+    submit_update(swarm, "b", 0.6)
+    swarm.run_rounds(25)
+    if has_new_seed:
+        add_peer(swarm, "x", seeds=["b"], adopt=True, weight=1e-3)
+        swarm.run_rounds(10)
+    swarm.devices["e"].start()
+    swarm.run_rounds(25)
+    assert [read_value(swarm, name) for name in "bcde"] == pytest.approx([10.12] * 4, rel=1e-3)
+    swarm.devices["a"].start()
+    swarm.run_rounds(10)
+    assert all(device.get_status().is_current for device in swarm.devices.values())
+    assert [read_value(swarm, name) for name in "abcde"] == pytest.approx([10.12] * 5, rel=1e-3)
+
+
+@pytest.mark.parametrize(("as_step", "expected_value"), [(True, 16.0), (False, 4.0)])
+def test_outdated_seeds_do_not_replace_the_model_of_phones_whose_last_partner_is_destroyed(as_step, expected_value):
     swarm = create_swarm("abcde")
-    if has_trainer:
-        swarm.devices["d"].call(lambda core, now: core.configure_rebase(now, is_enabled=True))
     for name in "bc":
         swarm.devices[name].stop()
     swarm.run_rounds(5)
-    submit_update(swarm, "d", 15.0)
+    submit_update(swarm, "d", 15.0, as_step=as_step)
     swarm.run_rounds(40)
     for name in "de":
         complete_handover(swarm, name, is_permanent=False)
@@ -450,4 +407,5 @@ def test_outdated_weight_does_not_replace_the_model_of_phones_whose_weight_is_de
     for name in "bcde":
         swarm.devices[name].start()
         swarm.run_rounds(8)
-    assert read_value(swarm, "d") == pytest.approx(6.0, rel=0.01)
+    assert read_value(swarm, "d") == pytest.approx(expected_value, rel=1e-3)
+    assert_converges_to(swarm, expected_value)

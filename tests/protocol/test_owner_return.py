@@ -1,61 +1,70 @@
-"""An owner returns after its sums were recovered. Each update counts once throughout, whichever members are absent."""
+"""An owner returns after its block was retried elsewhere. Each update counts once throughout, whoever is absent."""
 
 import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from pushsum.wire.messages import MaskedUpload
-from tests.protocol.support import get_protocol, list_owners, restart_peer, sum_counter
-from tests.protocol.test_sum_recovery import DELAYED_RECOVERY_ROUNDS, start_updates
+from tests.protocol.faults import wait_for_phase
+from tests.protocol.support import create_swarm, list_owners, restart_peer, submit_update, sum_counter
 
-for_each_swarm = pytest.mark.parametrize(("names", "group_size"), [("abcdef", 48), ("abcdefghijkl", 7)])
+OUTAGE_ROUNDS = 40
+for_each_swarm = pytest.mark.parametrize("names", ["abcdef", "abcdefghijkl"])
 
 
-def recover_updates(names, group_size, fault="kill", **settings):
-    """Return a swarm that has recovered a sum, its owner's members, and a function that ends the owner's `fault`."""
-    swarm, owner, survivors = start_updates(names, group_size=group_size, **settings)
-    swarm.run_rounds(0.85)
-    device, member_ids = swarm.devices[owner], get_protocol(swarm, owner).mixer.configuration.by_peer_id
-    members = [name for name in survivors if swarm.devices[name].state.ledger.peer_id in member_ids]
+def start_updates(names, lost_phase="block", **settings):
+    """Save an update of 10 on every peer but the owner, and lose a message. Return the swarm, owner and authors."""
+    swarm = create_swarm(names, size=16, stripe_count=1, marker_count=64, min_aggregation_count=3, **settings)
+    swarm.run_rounds(4)
+    (owner,) = list_owners(swarm)
+    authors = [name for name in names if name != owner]
+    for name in authors:
+        submit_update(swarm, name, 10.0 * (np.arange(16) == names.index(name)))
+    wait_for_phase(swarm, lost_phase, is_lost=True)
+    return swarm, owner, authors
+
+
+def retry_updates(names, fault="kill", **options):
+    """Return a swarm that has retried the updates, their authors, and a function that ends the owner's `fault`."""
+    swarm, owner, authors = start_updates(names, **options)
+    device = swarm.devices[owner]
     if fault == "kill":
         device.stop()
         end_fault = device.start
     elif fault == "pause":
-        device.node.is_paused, end_fault = True, device.node.resume
+        device.pause()
+        end_fault = device.resume
     else:
         swarm.network.set_partition([owner])
         end_fault = swarm.network.heal
-    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS + 2)
-    return swarm, survivors, members, end_fault
+    swarm.run_rounds(OUTAGE_ROUNDS)
+    return swarm, authors, end_fault
 
 
-def assert_stays_at_average(swarm, names, updaters, observers, round_count=16):
-    """Check five times a round that each update of `updaters` counts once on all `observers`.
-
-    Between groups, the members have also recovered the owner's own part, which cancels only once it has mixed.
-    """
-    indexes, is_one_group = [names.index(name) for name in updaters], len(names) <= swarm.config.settings.group_size
+def assert_stays_at_average(swarm, names, authors, observers, round_count=16):
+    """Check five times a round that each update of `authors` counts once on all `observers`."""
+    indexes = [names.index(name) for name in authors]
     for _ in range(5 * round_count):
-        changes = [swarm.devices[name].get_estimate().tensors["w"][indexes] - 1 for name in observers]
-        np.testing.assert_allclose(changes, 10 / len(names), rtol=0.01 if is_one_group or observers == names else 0.1)
+        changes = [swarm.devices[name].get_estimate().tensors["w"][indexes] - 1 for name in sorted(observers)]
+        np.testing.assert_allclose(changes, 10 / len(names), rtol=0.01)
         swarm.run_rounds(0.2)
 
 
 @for_each_swarm
 @pytest.mark.parametrize("upload_mode", ["masked", "plain"])
 @pytest.mark.parametrize("fault", ["kill", "pause", "partition"])
-def test_each_update_counts_once_throughout_the_return_of_its_owner(names, group_size, fault, upload_mode):
-    swarm, survivors, _, end_fault = recover_updates(names, group_size, fault, upload_mode=upload_mode)
+def test_each_update_counts_once_throughout_the_return_of_its_owner(names, fault, upload_mode):
+    swarm, authors, end_fault = retry_updates(names, fault, upload_mode=upload_mode)
     end_fault()
-    assert_stays_at_average(swarm, names, survivors, survivors, 30)
-    assert_stays_at_average(swarm, names, survivors, names, 1)
-    assert not any(key.is_compensation for each in swarm.devices.values() for key in each.state.outboxes)
+    assert_stays_at_average(swarm, names, authors, authors, 30)
+    assert_stays_at_average(swarm, names, authors, names, 1)
+    assert all(swarm.devices[name].get_receipt("update1").is_final for name in authors)
 
 
 @for_each_swarm
 @pytest.mark.parametrize("change", ["uninstall", "kill", "suspend", "restart and suspend", "leave"])
-def test_a_member_that_is_absent_at_the_return_changes_no_coefficient_and_is_not_exposed(names, group_size, change):
-    swarm, survivors, (*_, member), end_fault = recover_updates(names, group_size)
+def test_a_member_that_is_absent_at_the_return_changes_no_coefficient_and_is_not_exposed(names, change):
+    swarm, authors, end_fault = retry_updates(names)
+    member = authors[-1]
     if change == "uninstall":
         swarm.destroy_disk(member)
     elif change == "kill":
@@ -67,70 +76,54 @@ def test_a_member_that_is_absent_at_the_return_changes_no_coefficient_and_is_not
         complete_handover(swarm, member, is_permanent=change == "leave")
     swarm.run_rounds(4)
     end_fault()
-    assert_stays_at_average(swarm, names, survivors, set(survivors) - {member})
+    assert_stays_at_average(swarm, names, authors, set(authors) - {member})
     if change not in ("uninstall", "leave"):
         swarm.devices[member].start()
-        assert_stays_at_average(swarm, names, survivors, survivors)
+        assert_stays_at_average(swarm, names, authors, authors)
         assert sum_counter(swarm, "exposed_uploads") == 0
-    assert swarm.oracle.record_counts["UploadUnsealed"] == 0
 
 
-def test_a_gossip_partner_that_is_uninstalled_before_the_return_changes_no_coefficient():
+def test_a_second_owner_that_is_uninstalled_before_the_return_changes_no_coefficient():
     names = "abcdefghijkl"
-    swarm, survivors, members, end_fault = recover_updates(names, 7)
-    partner = next(name for name in list_owners(swarm) if name not in members)
-    swarm.destroy_disk(partner)
+    swarm, authors, end_fault = retry_updates(names)
+    (second_owner,) = list_owners(swarm)
+    swarm.destroy_disk(second_owner)
     end_fault()
-    assert_stays_at_average(swarm, names, survivors, set(survivors) - {partner})
+    assert_stays_at_average(swarm, names, authors, set(authors) - {second_owner})
 
 
-@pytest.mark.parametrize(
-    ("names", "group_size"),
-    [("abcdef", 48), pytest.param("abcdefghijkl", 7, marks=pytest.mark.xfail(reason="W102", raises=AssertionError))],
-)
-def test_uploads_that_the_owner_never_read_do_not_count_twice_during_its_return(names, group_size):
-    swarm, owner, survivors = start_updates(names, group_size=group_size)
-    swarm.network.intercept = lambda _, receiver, message: (
-        None if receiver == owner and isinstance(message, MaskedUpload) else message
-    )
-    swarm.run_rounds(0.35)
-    swarm.devices[owner].stop()
-    swarm.network.intercept = None
-    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS + 2)
-    assert any(swarm.devices[name].get_status().counters.get("shares_compensated") for name in survivors)
-    swarm.devices[owner].start()
-    assert_stays_at_average(swarm, names, survivors, survivors)
+@for_each_swarm
+@pytest.mark.parametrize("has_uninstall", [False, True])
+def test_uploads_that_the_owner_never_read_count_once_during_its_return(names, has_uninstall):
+    swarm, authors, end_fault = retry_updates(names, lost_phase="upload" if len(names) < 10 else "sum")
+    if has_uninstall:
+        swarm.destroy_disk(authors[-1])
+    end_fault()
+    assert_stays_at_average(swarm, names, authors, authors[: len(authors) - has_uninstall])
 
 
-def test_members_that_suspend_and_resume_after_a_recovery_add_no_part_again():
-    swarm, survivors, members, _ = recover_updates("abcdef", 48)
-    collector = find_collector(swarm, members)
-    for name in (each for each in members if each != collector):
+def test_members_that_suspend_and_resume_after_a_retry_add_no_part_again():
+    swarm, authors, _ = retry_updates("abcdef")
+    for name in sorted(set(authors) - set(list_owners(swarm))):
         complete_handover(swarm, name, is_permanent=False)
         swarm.devices[name].start()
         swarm.run_rounds(4)
-    assert_stays_at_average(swarm, "abcdef", survivors, survivors)
+    assert_stays_at_average(swarm, "abcdef", authors, authors)
 
 
-def find_collector(swarm, names):
-    owners = {name: get_protocol(swarm, name).mixer.recovery._owners.values() for name in names}
-    return next(name for name in names if any(each.outage and each.outage.collector for each in owners[name]))
-
-
-@pytest.mark.parametrize("restarts_collector", [False, True])
-def test_a_member_that_is_killed_during_the_delay_compensates_its_own_part(restarts_collector):
-    swarm, owner, survivors = start_updates("abcdef", small_batch_policy="hold")
-    swarm.run_rounds(0.85)
+@pytest.mark.parametrize("restarts_second_owner", [False, True])
+def test_held_updates_count_once_after_restarts_and_the_loss_of_their_second_owner(restarts_second_owner):
+    swarm, owner, authors = start_updates("abcdef", small_batch_policy="hold")
     swarm.devices[owner].stop()
     swarm.run_rounds(10)
-    collector = find_collector(swarm, survivors)
-    others = [name for name in survivors if name != collector]
+    (second_owner,) = list_owners(swarm)
+    others = [name for name in authors if name != second_owner]
     for _ in range(2):
-        restart_peer(swarm, collector if restarts_collector else others[0])
+        restart_peer(swarm, second_owner if restarts_second_owner else others[0])
         swarm.run_rounds(5)
-    swarm.run_rounds(DELAYED_RECOVERY_ROUNDS)
-    assert_stays_at_average(swarm, "abcdef", survivors, survivors, 1)
-    swarm.destroy_disk(collector)
+    swarm.run_rounds(OUTAGE_ROUNDS)
+    assert_stays_at_average(swarm, "abcdef", authors, authors, 1)
+    swarm.destroy_disk(second_owner)
     swarm.devices[owner].start()
     swarm.run_rounds(16)
-    assert_stays_at_average(swarm, "abcdef", survivors, others, 1)
+    assert_stays_at_average(swarm, "abcdef", authors, others, 1)

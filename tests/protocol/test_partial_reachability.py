@@ -18,7 +18,7 @@ from tests.protocol.support import (
 
 def create_hosts(count, nat_kinds=("none",), **options):
     """Return a swarm with no peers. Its first host is public, and all public hosts are seeds."""
-    swarm = create_swarm("", stripe_count=6, **options)
+    swarm = create_swarm("", stripe_count=6, marker_count=64, **options)
     kinds = dict(zip((f"host{index}" for index in range(count)), itertools.cycle(nat_kinds)))
     for name, kind in kinds.items():
         swarm.add_host(name, [each for each in kinds if kinds[each] == "none"], nat_kind=kind)
@@ -26,7 +26,7 @@ def create_hosts(count, nat_kinds=("none",), **options):
 
 
 def average_early_updates(swarm):
-    """Submit updates before any coordinator can have demoted an owner, and return the rounds to converge."""
+    """Submit updates right after the start, and return the rounds to converge."""
     for name in swarm.hosts:
         add_peer(swarm, name)
     swarm.run_rounds(2)
@@ -40,26 +40,26 @@ def count_tunnels(swarm):
 
 
 @pytest.mark.parametrize("nat_kinds", [("none",), ("none", "home", "none", "symmetric")])
-@pytest.mark.parametrize("group_size", [4, 48])
+@pytest.mark.parametrize("min_aggregation_count", [3, 8])
 @pytest.mark.parametrize("round_period_s", [0.5, 10.0])
-def test_two_address_families_converge_through_one_dual_stack_peer(nat_kinds, group_size, round_period_s):
-    swarm = create_hosts(9, nat_kinds, group_size=group_size, round_period_s=round_period_s)
+def test_two_address_families_converge_through_one_dual_stack_peer(nat_kinds, min_aggregation_count, round_period_s):
+    swarm = create_hosts(9, nat_kinds, min_aggregation_count=min_aggregation_count, round_period_s=round_period_s)
     assign_address_families(swarm.network, random.Random(0), ["host0"])
     average_early_updates(swarm)
 
 
 @pytest.mark.parametrize("seed", range(3))
-@pytest.mark.parametrize("group_size", [4, 48])
-def test_peers_converge_with_as_many_blocked_pairs_as_leave_common_neighbors(seed, group_size):
-    swarm = create_hosts(10, group_size=group_size, round_period_s=0.5, seed=seed)
+@pytest.mark.parametrize("min_aggregation_count", [3, 8])
+def test_peers_converge_with_as_many_blocked_pairs_as_leave_common_neighbors(seed, min_aggregation_count):
+    swarm = create_hosts(10, min_aggregation_count=min_aggregation_count, round_period_s=0.5, seed=seed)
     block_random_pairs(swarm.network, random.Random(seed), 1.0, swarm.hosts)
     average_early_updates(swarm)
 
 
 @pytest.mark.parametrize("round_period_s", [0.5, 10.0])
-@pytest.mark.parametrize(("peer_count", "group_size"), [(5, 4), (8, 4), (8, 48)])
-def test_a_line_of_peers_converges_through_chains_of_relays(peer_count, group_size, round_period_s):
-    swarm = create_hosts(peer_count, group_size=group_size, round_period_s=round_period_s)
+@pytest.mark.parametrize(("peer_count", "min_aggregation_count"), [(5, 3), (8, 3), (8, 8)])
+def test_a_line_of_peers_converges_through_chains_of_relays(peer_count, min_aggregation_count, round_period_s):
+    swarm = create_hosts(peer_count, min_aggregation_count=min_aggregation_count, round_period_s=round_period_s)
     for first, second in itertools.combinations(range(peer_count), 2):
         swarm.network.set_pair_blocked(f"host{first}", f"host{second}", second > first + 1)
     average_early_updates(swarm)
@@ -74,10 +74,11 @@ def test_phones_converge_although_their_rendezvous_peers_are_blocked_for_each_ot
     average_early_updates(swarm)
 
 
-@pytest.mark.parametrize("kind", ["upload", "gossip", "publish"])
+@pytest.mark.parametrize("kind", ["upload", "sum", "block"])
 def test_a_share_settles_after_its_route_is_blocked_for_good(kind):
-    swarm = create_swarm("abcdefgh", group_size=4)
-    submit_update(swarm, "a", 8.0)
+    swarm = create_swarm("abcdefghijkl", min_aggregation_count=3)
+    for name in swarm.devices:
+        submit_update(swarm, name, 1.0)
     swarm.network.set_pair_blocked(*wait_for_delivery(swarm, kind, is_lost=True))
     assert_converges_to(swarm, 2.0)
 

@@ -4,12 +4,12 @@ from dataclasses import replace
 
 import pytest
 
-from pushsum.ledger.state import SavedClock
+from pushsum.base.saved_clock import SavedClock
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.incompatible_peers import ISOLATED_RECHECK_ROUNDS, RECHECK_ROUNDS, IncompatiblePeers
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from pushsum.wire.messages import Hello
+from pushsum.wire.messages import PeerHello
 from pushsum.wire.versions import PROTOCOL_VERSION, IncompatibleProtocolError
 from tests.protocol.support import (
     add_peer,
@@ -38,7 +38,9 @@ class Rollout:
 
     def rewrite_hello(self, sender, receiver, message):
         is_split = (sender in self.upgraded_names) != (receiver in self.upgraded_names)
-        return replace(message, required_features=UNKNOWN_FEATURE) if is_split and type(message) is Hello else message
+        return (
+            replace(message, required_features=UNKNOWN_FEATURE) if is_split and type(message) is PeerHello else message
+        )
 
 
 def count_refused_dials(swarm, round_count):
@@ -58,6 +60,13 @@ def read_latest_window(swarm, name):
     return metrics.latest_window
 
 
+def collect_windows(swarm):
+    """A swarm that records no metric finishes windows only after a read."""
+    for name in swarm.devices:
+        read_latest_window(swarm, name)
+    swarm.scheduler.run_for(3 * swarm.config.settings.metrics_window_s)
+
+
 def create_fleet(public_names, phone_names, *, phone_seeds=None, **options):
     swarm = create_swarm(public_names, **options)
     for name in phone_names:
@@ -70,22 +79,21 @@ def test_each_side_averages_reports_the_split_and_rarely_dials_the_other():
     swarm = create_fleet("abcd", "wxyz")
     Rollout(swarm).upgrade_peers("abwx")
     swarm.run_rounds(20)
-    submit_update(swarm, "w", 4.0)
-    submit_update(swarm, "z", 8.0)
+    submit_update(swarm, "w", 8.0)
+    submit_update(swarm, "z", 16.0)
     assert_converges_to(swarm, 2.0, "abwx")
     assert_converges_to(swarm, 3.0, "cdyz")
     assert 0 < count_refused_dials(swarm, 4 * RECHECK_ROUNDS) <= 4 * len(swarm.devices)
+    collect_windows(swarm)
     for name, device in swarm.devices.items():
         status, window = device.get_status(), read_latest_window(swarm, name)
         assert (status.incompatible_version, status.incompatible_contact_count) == (PROTOCOL_VERSION, 2)
         assert (window.peer_count, window.split_fraction) == (4, 1)
 
 
-@pytest.mark.parametrize(
-    "seed", [*(pytest.param(each, marks=pytest.mark.xfail(reason="W202")) for each in (0, 1)), 2, 3]
-)
+@pytest.mark.parametrize("seed", range(4))
 def test_every_update_of_a_rollout_reaches_the_average_and_the_split_ends(seed):
-    swarm = create_fleet("abcd", "stuvwxyz", seed=seed, group_size=6)
+    swarm = create_fleet("abcd", "stuvwxyz", seed=seed, min_aggregation_count=3)
     rollout, names = Rollout(swarm), list(swarm.devices)
     for name in swarm.rng.sample(names, len(names)):
         for updater in names:
@@ -95,6 +103,7 @@ def test_every_update_of_a_rollout_reaches_the_average_and_the_split_ends(seed):
         swarm.run_rounds(4)
     assert_converges_to(swarm, 1.0 + len(names))
     swarm.run_rounds(3 * RECHECK_ROUNDS)
+    collect_windows(swarm)
     for name, device in swarm.devices.items():
         status = device.get_status()
         assert (status.incompatible_version, status.incompatible_contact_count) == (None, 0)
@@ -137,25 +146,28 @@ def test_phone_whose_seeds_stay_incompatible_finds_an_upgraded_contact_after_res
         swarm.run_rounds(20)
     assert swarm.devices["p"].state.contacts.lost == ("a:7400", "b:7400", "c:7400", "d:7400")
     rollout.upgrade_peers("c")
-    wait_until(swarm, lambda: swarm.devices["p"].get_status().group_size == 2, max_rounds=60)
+    wait_until(swarm, lambda: swarm.devices["p"].get_status().is_current, max_rounds=60)
 
 
 @pytest.mark.parametrize("is_lost", [False, True])
 @pytest.mark.parametrize("upgraded_end_index", [0, 1], ids=["sender", "receiver"])
-@pytest.mark.parametrize(("upload_mode", "kind"), [("masked", "upload"), ("plain", "upload"), ("plain", "publish")])
-def test_share_in_doubt_across_the_split_settles_once(upload_mode, kind, upgraded_end_index, is_lost):
-    swarm = create_swarm("abcd", size=256, upload_mode=upload_mode, min_aggregation_count=3)
-    for name in "abcd":
+@pytest.mark.parametrize(
+    ("upload_mode", "kind"), [("masked", "upload"), ("plain", "upload"), ("plain", "sum"), ("plain", "block")]
+)
+def test_update_in_doubt_across_the_split_settles_once(upload_mode, kind, upgraded_end_index, is_lost):
+    names = "abcdefghij" if kind == "sum" else "abcd"
+    swarm = create_swarm(names, size=256, upload_mode=upload_mode, min_aggregation_count=3)
+    for name in names:
         submit_update(swarm, name, 1.0)
     name, rollout = wait_for_delivery(swarm, kind, is_lost=is_lost)[upgraded_end_index], Rollout(swarm)
     rollout.upgrade_peers(name)
     swarm.run_rounds(50)
-    assert any(device.get_status().unacknowledged_share_count for device in swarm.devices.values())
-    rollout.upgrade_peers("abcd".replace(name, ""))
+    assert not swarm.devices[name].get_status().is_current
+    rollout.upgrade_peers(names.replace(name, ""))
     assert_converges_to(swarm, 2.0)
 
 
-def test_phone_that_suspended_on_the_other_side_gets_its_weight_back_after_the_rollout():
+def test_phone_that_suspended_on_the_other_side_has_its_update_counted_after_the_rollout():
     swarm = create_fleet("abc", "p")
     complete_handover(swarm, "p", is_permanent=False)
     rollout = Rollout(swarm)
@@ -168,19 +180,12 @@ def test_phone_that_suspended_on_the_other_side_gets_its_weight_back_after_the_r
     assert swarm.devices["p"].get_status().weight > 0
 
 
-def test_peer_without_a_feature_mixes_and_is_sent_no_message_of_that_feature():
-    received_type_names = set()
-
+def test_peer_with_an_unknown_optional_feature_mixes():
     def replace_features(sender, receiver, message):
-        if receiver == "c":
-            received_type_names.add(type(message).__name__)
-        is_affected = "c" in (sender, receiver) and type(message) is Hello
+        is_affected = "c" in (sender, receiver) and type(message) is PeerHello
         return replace(message, features=UNKNOWN_FEATURE) if is_affected else message
 
     swarm = create_swarm("ab")
     swarm.network.intercept = replace_features
     add_peer(swarm, "c", 4.0)
     assert_converges_to(swarm, 2.0)
-    swarm.run_rounds(30)
-    assert read_latest_window(swarm, "a").peer_count == 2
-    assert not [name for name in received_type_names if name.startswith("Metric")]

@@ -1,15 +1,21 @@
 """A change of the round period keeps both round counters continuous, and equal on all peers."""
 
-import dataclasses
-
 import pytest
 
-from pushsum.ledger.records import PublicationNoted
-from pushsum.ledger.shares import Contact
-from pushsum.ledger.state import Doubt, HeaviestPeer, SavedClock, StripePublication, SumForward
+from pushsum.base.saved_clock import SavedClock
 from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
-from tests.protocol.support import assert_converges_to, create_swarm, get_protocol, submit_update
+from tests.protocol.faults import for_each_mixing, wait_for_phase
+from tests.protocol.scenarios import (
+    assert_counts_once,
+    install_settings,
+    start_updates,
+)
+from tests.protocol.support import (
+    assert_converges_to,
+    create_swarm,
+    submit_update,
+)
 
 
 @pytest.mark.parametrize("period_s", [1.0, 50.0])
@@ -26,11 +32,10 @@ def test_counters_continue_on_a_running_clock_and_across_a_restart(period_s):
 def test_peers_that_change_one_by_one_end_in_the_same_round(period_s):
     swarm = create_swarm("abcd")
     swarm.run_rounds(100)
-    settings = dataclasses.replace(swarm.config.settings, round_period_s=period_s)
     initial_index, start_time = swarm.devices["a"].get_status().swarm_round_index, swarm.scheduler.now
-    for name, device in swarm.devices.items():
+    for name in swarm.devices:
         submit_update(swarm, name, 1.0)
-        device.call(lambda core, now: core.apply_settings(settings, 2, now))
+        install_settings(swarm, name, round_period_s=period_s)
         swarm.run_rounds(0.7)
     assert_converges_to(swarm, 2.0)
     indexes = [device.get_status().swarm_round_index for device in swarm.devices.values()]
@@ -38,19 +43,17 @@ def test_peers_that_change_one_by_one_end_in_the_same_round(period_s):
     assert initial_index < min(indexes) <= max(indexes) <= min(min(indexes) + 1, initial_index + max_round_count)
 
 
-@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+@for_each_mixing
 def test_a_peer_that_slept_through_a_longer_period_does_not_move_the_swarm_round(mixing):
     swarm = create_swarm("abc", mixing=mixing)
     swarm.run_rounds(20)
-    swarm.devices["c"].node.is_paused = True
-    settings = dataclasses.replace(swarm.config.settings, round_period_s=10 * swarm.period_s)
-    for name in "ab":
-        swarm.devices[name].call(lambda core, now: core.apply_settings(settings, 2, now))
+    swarm.devices["c"].pause()
+    install_settings(swarm, "ab", round_period_s=10 * swarm.period_s)
     swarm.run_rounds(150)
     initial_index = swarm.devices["a"].get_status().swarm_round_index
-    swarm.devices["c"].node.resume()
+    swarm.devices["c"].resume()
     swarm.run_rounds(5)
-    swarm.devices["c"].call(lambda core, now: core.apply_settings(settings, 2, now))
+    install_settings(swarm, "c", round_period_s=10 * swarm.period_s)
     submit_update(swarm, "c", 3.0)
     swarm.run_rounds(100)
     for device in swarm.devices.values():
@@ -67,21 +70,17 @@ def test_a_new_peer_that_brings_a_longer_period_does_not_set_the_swarm_round_bac
 
 
 @pytest.mark.parametrize("scale", [0.25, 4.0])
-def test_saved_swarm_times_keep_their_rounds(scale):
-    swarm = create_swarm("ab", mixing="pairs")
+def test_an_update_in_doubt_becomes_final_after_a_change_of_the_period(scale):
+    swarm, owner, authors = start_updates()
+    wait_for_phase(swarm, "block", is_lost=True)
+    swarm.devices[owner].stop()
     swarm.run_rounds(10)
-    contact, device = Contact(1, 1, None, None), swarm.devices["a"]
-
-    def build_publication(unit_s):
-        doubt, forward = Doubt(1, 0, 1, 2 * unit_s, True), SumForward(contact, 3 * unit_s, 4 * unit_s)
-        return StripePublication(sent_at=unit_s, doubts=(doubt,), forwards=(forward,))
-
-    get_protocol(swarm, "a").writer.write(PublicationNoted(0, build_publication(10.0)))
-    device.state.heaviest_peer = HeaviestPeer(5.0, 50.0)
-    settings = dataclasses.replace(swarm.config.settings, round_period_s=scale * swarm.period_s)
-    device.call(lambda core, now: core.apply_settings(settings, 2, now))
-    assert device.state.publications[0] == build_publication(10.0 * scale)
-    assert device.state.heaviest_peer == HeaviestPeer(5.0, 50.0 * scale)
+    install_settings(swarm, authors, round_period_s=scale * swarm.period_s)
+    swarm.run_rounds(10 * scale)
+    swarm.devices[owner].start()
+    swarm.run_rounds(10 * scale)
+    assert_counts_once(swarm, authors)
+    assert all(swarm.devices[name].get_receipt("update1").is_final for name in authors)
 
 
 def test_rounds_that_were_missed_while_mixing_in_a_longer_period_count():

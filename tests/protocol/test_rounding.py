@@ -3,19 +3,14 @@
 import numpy as np
 import pytest
 
-from pushsum.base.toml_files import parse_settings
-from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from pushsum.wire.messages import UploadOffer
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, sum_counter, wait_until
-from tests.protocol.test_publication import is_published
+from tests.protocol.faults import is_published
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, wait_until
 
 SIZE = 4096
-SEVERAL_GROUPS = {"group_size": 5, "min_aggregation_count": 3}
 MODES = pytest.mark.parametrize(
-    "settings", [{}, {"upload_mode": "plain"}, SEVERAL_GROUPS], ids=["masked", "plain", "several_groups"]
+    "settings", [{}, {"upload_mode": "plain"}, {"min_aggregation_count": 3}], ids=["masked", "plain", "several_batches"]
 )
-FORMER_DEFAULTS = {"budget_bytes_per_parameter": 1.0, "relay_bytes_per_parameter": 16.0, "coarse_step_ratio": 1.2}
 
 
 def create_weighted_swarm(weights, size=SIZE, **settings):
@@ -59,22 +54,23 @@ def test_a_light_peer_has_its_whole_update_once_that_is_published(settings, as_s
             swarm.run_rounds(0.1)
             for key in [key for key, each in receipts.items() if is_published(swarm.devices["p8"], each)]:
                 change = (read_values(swarm, "p8") - model)[list(key)]
-                assert change == pytest.approx(receipts.pop(key).scale / 241, rel=0.05)
+                scale = swarm.devices["p8"].get_receipt(receipts.pop(key).update_id).scale
+                assert change == pytest.approx(scale / 241, rel=0.05)
     assert not receipts
 
 
-def test_the_noise_of_gossip_between_many_groups_does_not_hide_a_light_update():
-    swarm, model, rng = create_weighted_swarm([30.0] * 19 + [1.0], group_size=4, upload_mode="plain", stripe_count=1)
+def test_the_noise_of_many_batches_does_not_hide_a_light_update():
+    swarm, model, rng = create_weighted_swarm(
+        [30.0] * 19 + [1.0], min_aggregation_count=3, upload_mode="plain", stripe_count=1
+    )
     for indexes in np.arange(30).reshape(3, 10):
         for index in range(19):
             swarm.submit_update(f"p{index}", draw_dense_update(rng))
         receipt = swarm.submit_update("p19", build_sparse_update(indexes))
-        wait_until(
-            swarm, lambda receipt=receipt: swarm.devices["p19"].node.core.is_serving_update(receipt.update_index)
-        )
+        wait_until(swarm, lambda receipt=receipt: is_published(swarm.devices["p19"], receipt))
         change = (read_values(swarm, "p19") - model)[indexes]
         assert change == pytest.approx(change.mean(), rel=0.04)
-        assert change.mean() > 0.5 / 571
+        assert change.mean() == pytest.approx(1 / 571, rel=0.04)
 
 
 @MODES
@@ -88,7 +84,7 @@ def test_a_sparse_update_of_a_heavy_peer_is_not_magnified(settings):
     assert (read_values(swarm, "p0") - model).max() == pytest.approx(1000 / 1008, abs=1e-3)
 
 
-@pytest.mark.parametrize("settings", [{}, FORMER_DEFAULTS, {"upload_mode": "plain", "coarse_step_ratio": 2.4}])
+@MODES
 def test_steps_that_each_reach_the_optimum_converge(settings):
     swarm, _, rng = create_weighted_swarm([1.0] * 8, **settings)
     optimum = rng.standard_normal(SIZE)
@@ -97,7 +93,7 @@ def test_steps_that_each_reach_the_optimum_converge(settings):
             swarm.submit_update(name, {"w": optimum - read_values(swarm, name)}, as_step=True)
         for device in swarm.devices.values():
             wait_until(
-                swarm, lambda device=device: device.get_status().settled_update_index == device.state.receipts.count
+                swarm, lambda device=device: device.get_status().mixed_update_index == device.state.receipts.count
             )
     assert np.linalg.norm(read_values(swarm, "p0") - optimum) < 1e-3 * np.linalg.norm(optimum)
 
@@ -118,7 +114,7 @@ def test_lost_disks_take_no_part_of_published_updates_and_leave_no_noise(upload_
     assert np.linalg.norm(read_values(swarm, "p0") - expected) < 2e-3 * np.linalg.norm(expected)
 
 
-def test_a_publish_with_the_corrections_of_returning_peers_has_the_update():
+def test_an_update_is_published_whole_while_peers_return():
     swarm, model, rng = create_weighted_swarm([1.0] * 6, upload_mode="plain")
     absent = [swarm.devices[f"p{index}"] for index in range(2, 6)]
     for device in absent:
@@ -142,36 +138,10 @@ def test_a_sparse_update_is_published_although_its_rms_is_below_the_tolerance():
     assert (read_values(swarm, "p0") - model)[0] == pytest.approx(1e-4, rel=0.15)
 
 
-@pytest.mark.parametrize("settings", [{}, FORMER_DEFAULTS])
-def test_the_default_byte_limit_fits_an_update_in_every_round(settings):
-    swarm, _, rng = create_weighted_swarm([1.0] * 4, 80_000, stripe_count=4, min_aggregation_count=3, **settings)
+def test_a_large_update_is_published_in_every_round():
+    swarm, _, rng = create_weighted_swarm([1.0] * 4, 80_000, stripe_count=4, min_aggregation_count=3)
     for count in range(1, 13):
         for name in swarm.devices:
             swarm.submit_update(name, draw_dense_update(rng, 80_000))
         swarm.run_rounds(1)
         assert all(each.get_status().mixed_update_index == count for each in swarm.devices.values())
-    assert sum_counter(swarm, "upload_bytes_sent") > 1.3 * 4 * 12 * 80_000
-
-
-def test_only_the_byte_limits_that_earlier_releases_wrote_by_default_are_raised():
-    first_release = {"round_period_s": 10.0, "staleness_limit_rounds": 40, "departure_timeout_s": 3600.0}
-    first_release |= {"agreement_tolerance": 1e-5, "share_encoding": "lattice", "mixing": "auto", "group_size": 48}
-    for values, expected in [
-        (FORMER_DEFAULTS, (4, 64)),
-        (first_release | {"budget_bytes_per_parameter": 1.0}, (4, 64)),
-        (FORMER_DEFAULTS | {"budget_bytes_per_parameter": 0.5, "relay_bytes_per_parameter": 20}, (0.5, 20)),
-        (FORMER_DEFAULTS | {"coarse_step_ratio": SwarmSettings().coarse_step_ratio}, (1, 16)),
-        ({"budget_bytes_per_parameter": 1.0}, (1, 64)),
-    ]:
-        get_limit = parse_settings(values, "swarm.toml").get_byte_limit
-        assert (get_limit("budget_bytes_per_parameter"), get_limit("relay_bytes_per_parameter")) == expected
-
-
-def test_offers_keep_an_owner_of_an_earlier_release_from_rounding_coarsely():
-    swarm, _, rng = create_weighted_swarm([1.0] * 4)
-    messages = []
-    swarm.network.intercept = lambda sender, receiver, message: messages.append(message) or message
-    swarm.submit_update("p0", draw_dense_update(rng), as_step=True)
-    swarm.run_rounds(1)
-    offers = [each for each in messages if isinstance(each, UploadOffer)]
-    assert offers and all(each.needs_fine_rounding and not each.tensor_ratios for each in offers)

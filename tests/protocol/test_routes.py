@@ -2,7 +2,7 @@
 
 import pytest
 
-from pushsum.ledger.shares import Contact
+from pushsum.base.contacts import Contact
 from pushsum.overlay.routes import TRANSITIONS, Route, RouteEvent, RouteState
 from pushsum.overlay.timeouts import Timeouts
 
@@ -26,8 +26,8 @@ def test_route_awaits_only_the_introduction_that_it_requested():
 
 @pytest.mark.parametrize(
     ("period_s", "measured_s", "expected"),
-    [(0.1, 0, (2, 1, 0.5)), (10, 1, (8, 4, 2)), (10, 30, (30, 15, 2)), (10, 1e6, (120, 60, 2))],
+    [(0.1, 0, (2, 1, 4)), (10, 1, (8, 4, 16)), (10, 30, (30, 15, 16)), (10, 1e6, (120, 60, 16))],
 )
-def test_round_trips_stretch_timeouts_but_not_heartbeats(period_s, measured_s, expected):
+def test_round_trips_stretch_timeouts_but_not_keepalives(period_s, measured_s, expected):
     timeouts = Timeouts(period_s, measured_s)
-    assert (timeouts.failure_s, timeouts.request_s, timeouts.report_interval_s) == expected
+    assert (timeouts.failure_s, timeouts.request_s, timeouts.relay_poll_s) == expected

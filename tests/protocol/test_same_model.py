@@ -3,20 +3,24 @@
 import numpy as np
 import pytest
 
-from pushsum.ledger.shares import WeightShare
-from pushsum.ledger.weights import to_float
-from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from pushsum.wire.messages import CoordinatorReport, Delivery, GossipOffer
+from pushsum.testing.simulator.swarm_checks import TARGET_ERROR, complete_handover, wait_for_convergence
+from pushsum.wire.messages.reports import NeighborReport
+from tests.protocol.faults import (
+    assert_stays_within,
+    drop_messages,
+    for_each_mixing,
+    wait_for_phase,
+)
+from tests.protocol.scenarios import (
+    choose_adoption_workload,
+    for_each_upload_mode,
+)
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
     assert_converges_to,
     create_swarm,
-    find_coordinator,
-    get_protocol,
-    list_owners,
     submit_update,
-    wait_until,
 )
 
 
@@ -34,9 +38,9 @@ def test_a_resumed_slow_peer_does_not_magnify_a_pending_update():
     assert_converges_to(swarm, 2.0)
 
 
-@pytest.mark.parametrize("group_size", [4, 48])
-def test_adopting_peers_do_not_multiply_an_unmixed_update(group_size):
-    swarm = create_swarm("abcde", group_size=group_size)
+@for_each_mixing
+def test_adopting_peers_do_not_multiply_an_unmixed_update(mixing):
+    swarm = create_swarm("abcde", mixing=mixing, workload=choose_adoption_workload(mixing))
     add_peer(swarm, "heavy", weight=1000.0)
     wait_for_convergence(swarm)
     submit_update(swarm, "heavy", 1.0)
@@ -51,20 +55,20 @@ def test_adopting_peers_do_not_multiply_an_unmixed_update(group_size):
 
 
 @pytest.mark.parametrize("upload_mode", ["plain", "masked"])
-def test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload(upload_mode):
+def test_an_owner_that_loses_a_heavy_author_does_not_magnify_its_upload(upload_mode):
     swarm = create_swarm("abc", stripe_count=1, upload_mode=upload_mode)
     heavy = add_peer(swarm, "heavy", weight=997.0, is_dial_only=True)
     wait_for_convergence(swarm)
-    owner = swarm.devices[list_owners(swarm)[0]]
     submit_update(swarm, "heavy", 1.0)
-    wait_until(swarm, lambda: owner.get_status().staged_share_count)
+    wait_for_phase(swarm, "upload")
+    swarm.run_rounds(0.02)
     heavy.stop()
     assert_converges_to(swarm, 1.997, "abc")
     heavy.start()
     assert_converges_to(swarm, 1.997)
 
 
-def test_a_group_that_lacks_weight_keeps_an_update_pending_visibly():
+def test_a_heavy_phone_that_meets_only_new_peers_does_not_magnify_its_update():
     swarm = create_swarm("a")
     heavy = add_peer(swarm, "heavy", weight=97.0)
     wait_for_convergence(swarm)
@@ -74,8 +78,7 @@ def test_a_group_that_lacks_weight_keeps_an_update_pending_visibly():
     add_peer(swarm, "c")
     heavy.start()
     submit_update(swarm, "heavy", 1.0)
-    swarm.run_rounds(10)
-    assert heavy.get_status().is_waiting_for_weight
+    assert_stays_within(swarm, 1.0, 2.0, 10)
     assert swarm.devices["b"].get_estimate().is_current
     swarm.devices["a"].start()
     assert_converges_to(swarm, 1.97)
@@ -91,7 +94,7 @@ def test_coding_error_never_makes_a_variance_negative():
         }
         for _ in range(5)
     ]
-    swarm = create_swarm("", workload=FixedWorkload(*models), group_size=3)
+    swarm = create_swarm("", workload=FixedWorkload(*models))
     devices = [add_peer(swarm, name, None) for name in "abcde"]
     for _ in range(40):
         swarm.run_rounds(0.25)
@@ -99,68 +102,56 @@ def test_coding_error_never_makes_a_variance_negative():
     wait_for_convergence(swarm)
 
 
-def test_a_stale_group_gossips_before_it_is_current_again():
-    swarm = create_swarm("abcd", group_size=3, staleness_limit_rounds=6)
-    swarm.network.intercept = lambda _, __, message: None if isinstance(message, GossipOffer) else message
-    swarm.run_rounds(2.2)
-    for name in "abcd":
-        protocol = get_protocol(swarm, name)
-        protocol.mixer.replica.record_mix(range(2), protocol.clock.swarm_time - 7 * swarm.period_s)
+def test_stale_peers_exchange_reports_before_they_are_current_again():
+    swarm = create_swarm("abcd", staleness_limit_rounds=6)
+    for device in swarm.devices.values():
+        device.pause()
+    swarm.run_rounds(7)
+    drop_messages(swarm, NeighborReport)
+    for device in swarm.devices.values():
+        device.resume()
     swarm.run_rounds(1)
     assert not any(device.get_estimate().is_current for device in swarm.devices.values())
     swarm.network.intercept = None
-    swarm.run_rounds(1)
-    assert all(device.get_estimate().is_current for device in swarm.devices.values())
+    assert assert_converges_to(swarm, 1.0) <= 2
 
 
-@pytest.mark.parametrize("upload_mode", ["plain", "masked"])
-def test_an_owner_returns_an_upload_if_its_group_has_since_lost_the_weight(upload_mode):
+@for_each_upload_mode
+def test_the_stop_of_another_peer_does_not_magnify_the_update_of_a_resumed_heavy_phone(upload_mode):
     swarm = create_swarm("a", stripe_count=1, upload_mode=upload_mode)
-    holder = add_peer(swarm, "holder", weight=8.0, is_dial_only=True)
+    other = add_peer(swarm, "other", weight=8.0, is_dial_only=True)
     heavy = add_peer(swarm, "heavy", weight=90.0, is_dial_only=True)
     add_peer(swarm, "b", is_dial_only=True)
     wait_for_convergence(swarm)
     complete_handover(swarm, "heavy", is_permanent=False)
-    wait_for_convergence(swarm, ["a", "b", "holder"])
-    get_protocol(swarm, "holder").mixer.formation._weight_sender.send_weight = lambda *_: False
+    wait_for_convergence(swarm)
     heavy.start()
     swarm.run_rounds(4)
-    (owner,) = list_owners(swarm)
-    holder_id = holder.state.ledger.peer_id
-    holder.stop()
-    swarm.run_rounds(0.02)
-    swarm.network.intercept = lambda _, __, message: None if isinstance(message, CoordinatorReport) else message
-    swarm.devices[owner].call(lambda core, now: get_protocol(swarm, owner).mixer.formation.remove_member(holder_id))
-    wait_until(swarm, lambda: swarm.devices[owner].get_status().group_size == 3)
+    other.stop()
     submit_update(swarm, "heavy", 1.0)
-    swarm.run_rounds(0.05)
-    # With masks, the owner already drops the offer.
-    assert ("upload_bytes_sent" in heavy.get_status().counters) == (upload_mode == "plain")
-    swarm.network.intercept = None
-    swarm.run_rounds(4)
-    assert heavy.get_status().is_waiting_for_weight
-    holder.start()
+    assert_stays_within(swarm, 1.0, 1.9, 4)
+    other.start()
     assert_converges_to(swarm, 1.9)
 
 
-def test_a_coordinator_that_becomes_slow_keeps_counting_weight_in_transit():
-    swarm = create_swarm("abc")
-    heavy = add_peer(swarm, "heavy", weight=97.0, is_dial_only=True)
+@for_each_upload_mode
+def test_slow_survivors_hold_no_remainder_of_a_tensor_that_has_shrunk(upload_mode):
+    rng, size = np.random.default_rng(0), 300
+    swarm = create_swarm("", workload=FixedWorkload({"w": np.zeros(size)}), stripe_count=1, upload_mode=upload_mode)
+    for name in "abc":
+        swarm.add_host(name, ["a"], slowdown=1.0 if name == "a" else 10.0)
+        swarm.add_peer(name, model={"w": rng.normal(0, 100, size)})
     wait_for_convergence(swarm)
-    coordinator, deliveries = find_coordinator(swarm, "a"), []
-
-    def drop_weight_shares(sender, receiver, message):
-        if isinstance(message, Delivery) and any(isinstance(each, WeightShare) for each in message.shares):
-            deliveries.append(message)
-            return None
-        return message
-
-    swarm.network.intercept = drop_weight_shares
-    heavy.hand_over(20 * swarm.period_s, is_permanent=False)
-    wait_until(swarm, lambda: deliveries)
-    for _ in range(2):
-        get_protocol(swarm, coordinator).mixer.slowness.observe_upload(swarm.period_s)
-    swarm.run_rounds(0.5)
-    assert to_float(get_protocol(swarm, "a").mixer.configuration.weight) == 100
-    swarm.network.intercept = None
-    wait_until(swarm, lambda: find_coordinator(swarm, "a") != coordinator)
+    for name in "bc":
+        swarm.submit_update(name, {"w": rng.normal(0, 100, size)})
+    swarm.run_rounds(25)
+    swarm.add_host("heavy", ["a"])
+    heavy = swarm.add_peer("heavy", model={"w": rng.normal(0, 1, size)}, weight=1000.0)
+    wait_for_convergence(swarm)
+    average = heavy.get_estimate().tensors["w"]
+    heavy.stop()
+    for _ in range(25):
+        swarm.run_rounds(1)
+        error = np.linalg.norm(swarm.devices["a"].get_estimate().tensors["w"] - average)
+        assert error <= TARGET_ERROR * np.linalg.norm(average)
+    assert swarm.devices["a"].get_estimate().is_current

@@ -1,155 +1,135 @@
-"""Where one payload takes several rounds, a group sends none that a later one would replace."""
+"""A peer that lags, is slow or has a full link delays only itself."""
 
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
-from pushsum.base import tuning
-from pushsum.codec.vectors import decode_vector
-from pushsum.ledger.weights import UNITS_PER_WEIGHT
-from pushsum.mixing.coordinator.follower import Follower
-from pushsum.mixing.coordinator.weight_sender import WeightSender
-from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from pushsum.wire.configuration import Capability
-from pushsum.wire.messages import Acknowledgment, SyncRequest
-from tests.protocol.support import (
-    add_peer,
-    assert_converges_to,
-    create_swarm,
-    get_protocol,
-    list_owners,
-    submit_update,
-    wait_until,
-)
+from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from tests.protocol.faults import assert_stays_within, get_value, record_messages
+from tests.protocol.scenarios import drop_blocks
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
 
 
-def drop_messages(swarm, sender_name, message_type):
-    swarm.network.intercept = lambda sender, _, message: (
-        None if sender == sender_name and isinstance(message, message_type) else message
-    )
-
-
-def get_configuration(swarm, name):
-    return get_protocol(swarm, name).mixer.configuration
-
-
-def create_lagging_group():
-    """Return a group whose only owner, "a", has a publish that "d" does not acknowledge."""
+def create_lagging_swarm():
+    """Return a swarm at w = 2, whose only owner, "a", has a block that does not reach "d"."""
     swarm = create_swarm("a", staleness_limit_rounds=40, upload_mode="plain")
     for name in "bcd":
         add_peer(swarm, name, nat_kind="symmetric")
     wait_for_convergence(swarm)
-    drop_messages(swarm, "d", Acknowledgment)
+    drop_blocks(swarm, "d")
     submit_update(swarm, "b", 4.0)
     swarm.run_rounds(6)
     return swarm
 
 
-def count_publishes(swarm, round_count, before_round=lambda: None):
-    counters = get_protocol(swarm, "a").counters
-    previous_count = counters["rounds_completed"]
-    for _ in range(round_count):
-        before_round()
+def test_a_lagging_peer_does_not_make_the_others_stale():
+    swarm = create_lagging_swarm()
+    for _ in range(55):
         swarm.run_rounds(1)
         assert swarm.devices["b"].get_estimate().is_current
-    return counters["rounds_completed"] - previous_count
-
-
-def test_a_publish_waits_a_quarter_of_the_staleness_limit_for_a_lagging_member():
-    swarm = create_lagging_group()
-    assert count_publishes(swarm, 55) == 5
+    assert not swarm.devices["d"].get_estimate().is_current
     swarm.network.intercept = None
     assert_converges_to(swarm, 2.0)
 
 
-def test_a_lagging_member_does_not_delay_the_updates_of_a_fast_group():
-    swarm = create_lagging_group()
-    assert count_publishes(swarm, 8, lambda: submit_update(swarm, "b", 1.0)) >= 7
+def test_a_lagging_peer_does_not_delay_the_updates_of_the_others():
+    swarm = create_lagging_swarm()
+    for _ in range(8):
+        submit_update(swarm, "b", 1.0)
+        swarm.run_rounds(1)
+    assert swarm.devices["b"].get_status().mixed_update_index >= 1 + 7
 
 
-def test_a_lagging_member_does_not_delay_a_handover():
-    swarm = create_lagging_group()
-    node = add_peer(swarm, "e", 7.0, nat_kind="symmetric").node
-    wait_until(swarm, lambda: len(get_configuration(swarm, "a").members) == 5)
-    swarm.devices["e"].hand_over(10 * swarm.period_s, is_permanent=False)
-    wait_until(swarm, lambda: not node.is_running, max_rounds=3)
+def test_a_lagging_peer_does_not_delay_a_handover():
+    swarm = create_lagging_swarm()
+    device = add_peer(swarm, "e", 7.0, nat_kind="symmetric")
+    wait_until(swarm, lambda: swarm.devices["a"].get_status().member_count == 5)
+    device.hand_over(10 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: device.node is None, max_rounds=3)
+    assert get_value(swarm, "a") == pytest.approx(3.0, rel=1e-3)
 
 
-def test_updates_stay_pending_until_the_last_member_of_an_unmixed_group_has_synced():
+@pytest.mark.parametrize("names", ["b", "bcde"])
+def test_new_peers_that_get_no_blocks_do_not_delay_an_update(names):
     swarm = create_swarm("a", upload_mode="plain")
-    drop_messages(swarm, "b", SyncRequest)
-    add_peer(swarm, "b", 6.0, is_dial_only=True)
-    wait_until(swarm, lambda: len(get_configuration(swarm, "a").members) == 2)
+    drop_blocks(swarm, names)
+    for name in names:
+        add_peer(swarm, name, 6.0, is_dial_only=True)
+    swarm.run_rounds(1)
     submit_update(swarm, "a", 5.0)
-    swarm.run_rounds(3)
-    assert swarm.devices["a"].get_status().wait_reason == "syncing"
-    assert not swarm.network.hosts["a"].counters["publish_bytes"]
+    assert_stays_within(swarm, 1.0, 6.0, 3)
+    assert swarm.devices["a"].get_status().mixed_update_index == 1
     swarm.network.intercept = None
     assert_converges_to(swarm, 6.0)
 
 
 @pytest.mark.parametrize("sync_round", [12, 15, 18])
-def test_a_slow_member_uploads_its_rebase_without_waiting_for_its_turn(sync_round):
+def test_a_slow_new_peer_converges_right_after_its_first_download(sync_round):
     swarm = create_swarm("abc", upload_mode="plain")
-    drop_messages(swarm, "slow", SyncRequest)
+    drop_blocks(swarm, ["slow"])
     add_peer(swarm, "slow", 5.0, slowdown=10.0)
     swarm.run_rounds(sync_round)
     swarm.network.intercept = None
     assert assert_converges_to(swarm, 2.0) <= 3
 
 
-def test_a_slow_group_mixes_before_it_splits():
-    swarm = create_swarm("", group_size=3)
+def test_slow_peers_that_started_apart_converge():
+    swarm = create_swarm("")
     add_peer(swarm, "a", slowdown=10.0)
     swarm.network.set_partition("a")
     for name in "bcde":
         add_peer(swarm, name, 6.0, slowdown=10.0, seeds=["a"])
     swarm.run_rounds(12)
     swarm.network.heal()
-    wait_until(swarm, lambda: len(get_configuration(swarm, "a").members) == 5, max_rounds=30)
+    wait_until(swarm, lambda: swarm.devices["a"].get_status().member_count == 5, max_rounds=30)
     assert_converges_to(swarm, 5.0)
-    assert [each.capability for each in get_configuration(swarm, "a").members] == [Capability.SLOW] * 5
-    swarm.run_rounds(tuning.SLOW_SPLIT_ROUNDS)
-    assert all(len(get_configuration(swarm, name).members) <= 3 for name in "abcde")
 
 
-def test_a_publish_waits_for_an_upload_that_is_in_transit():
+def test_an_upload_that_takes_several_rounds_is_sent_once():
     swarm = create_swarm("a", size=9000, stripe_count=1, staleness_limit_rounds=40, upload_mode="plain")
-    add_peer(swarm, "b", nat_kind="symmetric")
-    add_peer(swarm, "c", nat_kind="symmetric")
+    for name in "bc":
+        add_peer(swarm, name, nat_kind="symmetric")
     wait_for_convergence(swarm)
     swarm.network.links = replace(swarm.network.links, model_scale=15_000)
+    counters = swarm.devices["c"].get_status().counters
     swarm.submit_update("c", {**swarm.workload.get_model(0), "w": np.linspace(-1, 1, 9000)})
-    swarm.run_rounds(2)
-    assert count_publishes(swarm, 3) == 0
-    assert swarm.devices["c"].get_status().unacknowledged_share_count == 1
+    swarm.run_rounds(5)
+    assert swarm.devices["c"].get_status().mixed_update_index == 0
     wait_for_convergence(swarm)
+    assert swarm.devices["c"].get_status().counters["uploads"] - counters.get("uploads", 0) == 1
 
 
-def test_a_returned_part_that_needs_over_15_bits_is_still_rounded():
+def test_a_block_that_needs_over_15_bits_a_value_is_still_compact():
     swarm = create_swarm("ab", size=9000, stripe_count=1, upload_mode="plain")
-    (owner,) = list_owners(swarm)
-    (member,) = set("ab") - {owner}
-    swarm.submit_update(owner, {**swarm.workload.get_model(0), "w": np.linspace(-50, 50, 9000)})
-    wait_until(swarm, lambda: np.any(swarm.devices[owner].state.holding.sums.get(0)))
-    state = swarm.devices[owner].state
-    stripe, weight = state.stripes[0], swarm.devices[member].state.holding.weight
-    data = get_protocol(swarm, owner).mixer.publisher._encode_outflow(stripe, weight, weight)
-    assert 15 < 8 * len(data) / 9000 < 24
-    errors = decode_vector(data, stripe.bounds) - state.holding.sums[0] / 2
-    assert np.sqrt(np.mean(errors**2)) < swarm.config.settings.agreement_tolerance / 2
-
-
-def test_a_member_sends_weight_that_its_configuration_lacks_in_one_share(monkeypatch):
-    swarm = create_swarm("a")
-    add_peer(swarm, "b", nat_kind="symmetric", weight=50.0)
+    sent, delta = record_messages(swarm), np.linspace(-50, 50, 9000)
+    zeros = {name: np.zeros_like(values) for name, values in swarm.workload.get_model(0).items()}
+    swarm.submit_update("a", zeros | {"w": delta})
     wait_for_convergence(swarm)
-    mixer, holding = get_protocol(swarm, "b").mixer, swarm.devices["b"].state.holding
-    coordinator, own = mixer.configuration.members
-    counted = replace(own, weight=2 * UNITS_PER_WEIGHT, target_weight=UNITS_PER_WEIGHT)
-    (follower,) = (each for each in vars(mixer.formation).values() if isinstance(each, Follower))
-    sent_weights = []
-    monkeypatch.setattr(WeightSender, "send_weight", lambda _, __, weight, ___: sent_weights.append(weight))
-    follower.send_excess_weight(replace(mixer.configuration, members=(coordinator, counted)), own)
-    assert sent_weights == [holding.weight - UNITS_PER_WEIGHT]
+    payloads = [each for *_, message in sent for each in swarm.traffic.list_payloads(message)]
+    assert 0 < 8 * sum(size for kind, size in payloads if kind == "block") / 9000 < 24
+    errors = swarm.devices["b"].get_estimate().tensors["w"] - (1 + delta / 2)
+    assert np.linalg.norm(errors) < swarm.config.settings.agreement_tolerance * np.linalg.norm(1 + delta / 2)
+
+
+@pytest.mark.parametrize("delay_s", [2.0, 11.0])
+def test_a_returning_heavy_phone_converges_although_its_reports_and_offers_are_late(delay_s):
+    swarm = create_swarm("y", stripe_count=1)
+    swarm.add_host("a", ["y"])
+    heavy = add_peer(swarm, "x", weight=6.0, is_dial_only=True, seeds=["y", "a"])
+    swarm.run_rounds(4)
+    complete_handover(swarm, "x", is_permanent=False)
+    swarm.devices["y"].stop()
+    for name in "abcdef":
+        add_peer(swarm, name)
+    swarm.run_rounds(6)
+    transmit = swarm.network._transmit
+
+    def delay_message(socket, remote, message, duration_s):
+        is_late = socket.host.name == "x" and type(message).__name__ in ("NeighborReport", "OfferList")
+        transmit(socket, remote, message, duration_s + delay_s * is_late)
+
+    swarm.network._transmit = delay_message
+    heavy.start()
+    submit_update(swarm, "x", 13.0)
+    assert assert_converges_to(swarm, 7.0) <= 15

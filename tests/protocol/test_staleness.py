@@ -2,18 +2,21 @@
 
 from dataclasses import replace
 
-import numpy as np
 import pytest
 
-from pushsum.ledger.shares import Correction
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
+from tests.protocol.faults import assert_stays_within
+from tests.protocol.scenarios import (
+    MANY_NAMES,
+    for_each_upload_mode,
+)
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
     create_swarm,
-    get_protocol,
-    list_owners,
+    restart_peer,
     submit_update,
+    wait_for_delivery,
     wait_until,
 )
 
@@ -45,58 +48,43 @@ def test_a_device_that_wakes_serves_no_old_estimate_and_refuses_an_old_base(name
     swarm = create_swarm("abc", staleness_limit_rounds=10)
     phone = swarm.devices[name]
     assert phone.get_estimate().is_current
-    phone.node.is_paused = True
+    phone.pause()
     swarm.network.set_offline(name, not keeps_network)
     swarm.run_rounds(2)
     submit_update(swarm, "a" if name != "a" else "b", 297.0)
     swarm.run_rounds(38)
     swarm.network.heal()
-    phone.node.resume()
+    phone.resume()
     assert submit_update(swarm, name, 1.0, has_base=True) is None
     for _ in range(100):
         estimate = phone.get_estimate()
-        assert not estimate.is_current or estimate.tensors["w"][0] > 75
+        assert not estimate.is_current or estimate.tensors["w"][0] > 99.9
         swarm.run_rounds(0.05)
     assert_converges_to(swarm, 100.0)
 
 
-@pytest.mark.parametrize("is_power_lost", [False, True])
-def test_a_peer_that_stops_right_after_its_first_mix_is_limited_when_it_returns(is_power_lost):
+@pytest.mark.parametrize(
+    ("running_rounds", "is_power_lost"),
+    [
+        (0.05, False),
+        (0.05, True),
+        (5, False),
+        (5, True),
+    ],
+)
+def test_a_stale_peer_is_marked_and_pulls_nothing_back(running_rounds, is_power_lost):
     swarm = create_swarm("abc", staleness_limit_rounds=6)
     stale = add_peer(swarm, "stale", weight=3.0, slowdown=2.0)
     wait_until(swarm, lambda: stale.node.core.phase == "active" and stale.get_estimate().is_current)
-    swarm.run_rounds(0.05)
+    swarm.run_rounds(running_rounds)
     stale.stop(is_power_lost=is_power_lost)
     swarm.run_rounds(2)
     submit_update(swarm, "a", 30.0)
     swarm.run_rounds(12)
     stale.start()
-    values = []
-    for _ in range(12):
-        values.append(swarm.devices["a"].get_estimate().tensors["w"][0])
-        swarm.run_rounds(1)
-    assert np.diff(values).min() > -2
-    assert_converges_to(swarm, 6.0)
-
-
-def test_a_stale_peer_is_limited_visibly_and_its_mass_still_counts():
-    swarm = create_swarm("abc", staleness_limit_rounds=6)
-    stale = add_peer(swarm, "stale", weight=3.0)
-    wait_for_convergence(swarm)
-    stale.stop()
-    swarm.run_rounds(2)
-    submit_update(swarm, "a", 30.0)
-    swarm.run_rounds(12)
-    stale.start()
-    assert stale.get_status().is_stale
-    values = [swarm.devices["a"].get_estimate().tensors["w"][0]]
-    for _ in range(12):
-        swarm.run_rounds(1)
-        values.append(swarm.devices["a"].get_estimate().tensors["w"][0])
-        # Without a limit, the estimate would fall from 11 to 6 in one round.
-        assert values[-2] - values[-1] < 2
-    assert values[0] == pytest.approx(11)
-    assert stale.get_status().counters["stale_shares_limited"] > 0
+    assert not stale.get_status().is_current
+    assert stale.get_status().is_stale or running_rounds < 1
+    assert_stays_within(swarm, 6.0, 6.0, 12)
     assert_converges_to(swarm, 6.0)
 
 
@@ -114,10 +102,8 @@ def test_updates_saved_offline_count_once_each():
 
 @pytest.mark.parametrize("is_permanent", [False, True], ids=["suspend", "leave"])
 @pytest.mark.parametrize("has_update", [False, True])
-@pytest.mark.parametrize(
-    "timeout_rounds", [20, pytest.param(3, marks=pytest.mark.xfail(reason="W181", strict=True, raises=AssertionError))]
-)
-def test_a_stale_peer_in_a_handover_enters_at_the_limited_rate(timeout_rounds, has_update, is_permanent):
+@pytest.mark.parametrize("timeout_rounds", [20, 3])
+def test_a_stale_peer_in_a_handover_pulls_nothing_back(timeout_rounds, has_update, is_permanent):
     swarm = create_swarm("abc", staleness_limit_rounds=6)
     stale = add_peer(swarm, "stale", weight=3.0, is_dial_only=True)
     wait_for_convergence(swarm)
@@ -130,18 +116,15 @@ def test_a_stale_peer_in_a_handover_enters_at_the_limited_rate(timeout_rounds, h
         submit_update(swarm, "stale", 0.0)
     swarm.run_rounds(1)
     stale.hand_over(timeout_rounds * swarm.period_s, is_permanent=is_permanent)
-    values = []
-    for _ in range(12):
-        values.append(swarm.devices["a"].get_estimate().tensors["w"].min())
-        swarm.run_rounds(1)
+    assert_stays_within(swarm, 1.5, 1.5, 12)
+    assert swarm.devices["a"].get_estimate().is_current
     assert stale.node is None
     assert_converges_to(swarm, 1.5, "abc")
-    assert np.diff(values).min() > -0.15
 
 
 @pytest.mark.parametrize("seed", range(6, 12))
-def test_stale_peers_whose_group_splits_make_no_update_negative(seed):
-    swarm = create_swarm("abcd", stripe_count=1, seed=seed, group_size=3, staleness_limit_rounds=6, round_period_s=0.5)
+def test_stale_peers_on_full_links_make_no_update_negative(seed):
+    swarm = create_swarm("abcd", stripe_count=1, seed=seed, staleness_limit_rounds=6, round_period_s=0.5)
     for name in "xyz":
         add_peer(swarm, name, weight=20.0)
     wait_for_convergence(swarm)
@@ -158,21 +141,59 @@ def test_stale_peers_whose_group_splits_make_no_update_negative(seed):
     assert_converges_to(swarm, 2.0)
 
 
-def test_an_agreement_with_the_last_partner_does_not_count_as_spreading_late_mass():
-    swarm = create_swarm("abcdefghi", stripe_count=1, group_size=3)
-    swarm.run_rounds(10)
-    name, *others = list_owners(swarm)
-    mixer = get_protocol(swarm, name).mixer
+def test_stale_peers_that_return_together_pull_nothing_back():
+    fresh_names, stale_names = "abcdefghi", "jklmnopqr"
+    swarm = create_swarm(fresh_names + stale_names, staleness_limit_rounds=12)
+    for name in stale_names:
+        swarm.devices[name].stop()
+    swarm.run_rounds(4)
+    submit_update(swarm, "a", 9.0)
+    swarm.run_rounds(16)
+    for name in stale_names:
+        swarm.devices[name].start()
+    for _ in range(16):
+        assert swarm.devices["a"].get_estimate().is_current
+        assert_stays_within(swarm, 1.5, 1.5, 1)
+    assert_converges_to(swarm, 1.5)
 
-    def record_average(partner_name, *, was_equal):
-        partner, summary = swarm.devices[partner_name].state.own_contact, mixer._late_mass.summarize_mean(0)
-        mixer.gossip._record_average(0, partner, summary, summary, was_equal=was_equal)
-        return mixer._late_mass.summarize_mean(0).crossed_weight
 
-    def run_exchanges(core, now):
-        mixer._late_mass.add_to_sum(0, Correction(late_weight=1.0), None)
-        spread_weight = record_average(others[0], was_equal=False)
-        return spread_weight, record_average(others[0], was_equal=True), record_average(others[1], was_equal=True)
+@pytest.mark.parametrize(("wall_error_s", "is_stale"), [(0.0, False), (-5.0, False), (-3600.0, True)])
+def test_a_wall_clock_that_has_gone_back_by_over_a_round_makes_the_saved_estimate_stale(wall_error_s, is_stale):
+    swarm = create_swarm("abc")
+    restart_peer(swarm, "c", wall_error_s=wall_error_s)
+    assert swarm.devices["c"].get_status().is_stale == is_stale
+    assert_converges_to(swarm, 1.0)
 
-    spread_weight, repeated_weight, final_weight = swarm.devices[name].call(run_exchanges)
-    assert spread_weight == repeated_weight > final_weight == 0
+
+@for_each_upload_mode
+@pytest.mark.parametrize("kind", ["upload", "sum", "block"])
+def test_an_upload_counts_once_although_every_peer_was_off_and_had_its_wall_clock_set_back(kind, upload_mode):
+    swarm = create_swarm(
+        MANY_NAMES if kind == "sum" else "abcd",
+        size=400,
+        staleness_limit_rounds=6,
+        min_aggregation_count=3,
+        upload_mode=upload_mode,
+    )
+    for name in swarm.devices:
+        submit_update(swarm, name, 2.0)
+    wait_for_delivery(swarm, kind, is_lost=True)
+    for device in swarm.devices.values():
+        device.stop()
+    swarm.run_rounds(12)
+    for device in swarm.devices.values():
+        device.start(wall_error_s=-3600.0)
+    assert all(device.get_status().is_stale for device in swarm.devices.values())
+    assert_converges_to(swarm, 3.0)
+
+
+def test_a_peer_that_was_killed_in_a_suspend_pulls_nothing_back():
+    swarm = create_swarm("abc")
+    swarm.devices["a"].hand_over(60.0, is_permanent=False)
+    swarm.devices["a"].stop()
+    swarm.run_rounds(4)
+    submit_update(swarm, "b", 6.0)
+    swarm.run_rounds(40)
+    swarm.devices["a"].start()
+    assert_stays_within(swarm, 3.0, 3.0, 16)
+    assert_converges_to(swarm, 3.0)

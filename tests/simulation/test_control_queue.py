@@ -9,9 +9,9 @@ from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
 from pushsum.overlay.effects import Dial
 from pushsum.testing.simulator.network import Host, LinkModel, Network, format_address
 from pushsum.testing.simulator.scheduler import Scheduler
-from pushsum.wire.messages import MESSAGE_SERIALIZER, LocateRequest
+from pushsum.wire.messages import MESSAGE_SERIALIZER, RouteRequest
 
-MESSAGE = LocateRequest({1: 2})
+MESSAGE = RouteRequest(1)
 # One message a second.
 BYTES_PER_S = sum(map(len, MESSAGE_SERIALIZER.encode(MESSAGE)))
 
@@ -19,7 +19,7 @@ BYTES_PER_S = sum(map(len, MESSAGE_SERIALIZER.encode(MESSAGE)))
 def measure_arrival_times(pairs, transfer_count=0):
     """Send one message for each (sender, receiver), while host "a" has `transfer_count` uploads of model data."""
     scheduler, times = Scheduler(), []
-    network = Network(scheduler, random.Random(0), LinkModel(BYTES_PER_S, 0.0, 1.0))
+    network = Network(scheduler, random.Random(0), LinkModel(BYTES_PER_S, 0.0, 1.0), lambda message: [])
     network.hosts = {name: Host(name, BYTES_PER_S, listener=Mock()) for name in "abc"}
     network.hosts["a"].upload_count = transfer_count
     for sender, receiver in pairs:

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from pushsum.overlay.effects import Dial
-from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.convergence import (
     ConvergenceConfig,
     create_swarm,
@@ -16,8 +15,9 @@ from pushsum.testing.simulator.convergence import (
 )
 from pushsum.testing.simulator.network import Host, LinkModel, Network
 from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.testing.simulator.traffic import TrafficClassifier
 from pushsum.testing.workloads import create_workload
-from pushsum.wire.messages import EstimateReply
+from pushsum.wire.messages.calls import ChunkReply, ChunkRequest, PayloadReference
 
 
 class RecordingProcess:
@@ -38,7 +38,8 @@ class RecordingProcess:
 
 def test_concurrent_transfers_share_the_uplink_and_stall_in_a_partition():
     scheduler = Scheduler()
-    network = Network(scheduler, random.Random(0), LinkModel(2.5e6, 0.05, 1.0, model_scale=5000))
+    links = LinkModel(2.5e6, 0.05, 1.0, model_scale=5000)
+    network = Network(scheduler, random.Random(0), links, TrafficClassifier().list_payloads)
     receiver = RecordingProcess(scheduler)
     network.hosts = {name: Host(name, 2.5e6, listener=receiver) for name in "abc"}
     sockets = [
@@ -47,7 +48,7 @@ def test_concurrent_transfers_share_the_uplink_and_stall_in_a_partition():
     scheduler.run_for(1)
     network.set_partition("a", is_one_way=True)
     for socket in sockets:
-        network.send(socket, EstimateReply((bytes(4000),), None))
+        network.send(socket, ChunkReply(ChunkRequest(PayloadReference(bytes(16), 4000), 0), bytes(4000)))
     scheduler.run_for(99)
     network.heal()
     scheduler.run_for(100)
@@ -72,13 +73,10 @@ def test_reported_error_is_the_distance_from_the_weighted_average():
 
 
 def test_bytes_by_kind_match_the_peers_own_counters():
-    settings = SwarmSettings(group_size=4)
-    config = ConvergenceConfig(8, 1000, warmup_rounds=3, full_parameter_count=100_000, settings=settings)
-    result = simulate_convergence(config)
-    for kind in ("upload", "gossip", "publish"):
-        assert (
-            0 < result.mean_bytes_by_kind[kind] == pytest.approx(100 * result.counters[f"{kind}_bytes_sent"], rel=0.02)
-        )
+    result = simulate_convergence(ConvergenceConfig(8, 1000, warmup_rounds=3, full_parameter_count=100_000))
+    model_bytes = [result.mean_bytes_by_kind[kind] for kind in ("upload", "block")]
+    assert min(model_bytes) > 0
+    assert sum(model_bytes) == pytest.approx(100 * result.counters["payload_bytes_sent"], rel=0.02)
     assert sum(result.mean_bytes_by_kind.values()) == pytest.approx(result.mean_bytes_sent)
     assert 0 < result.tracking["median_error"] <= result.tracking["worst_error"]
     assert result.tracking["current_fraction"] == 1
@@ -86,7 +84,7 @@ def test_bytes_by_kind_match_the_peers_own_counters():
 
 def test_swarm_with_churn_and_dial_only_peers_converges_reproducibly():
     config = ConvergenceConfig(
-        peer_count=20,
+        peer_count=12,
         parameter_count=256,
         full_parameter_count=100_000,
         dial_only_fraction=0.3,

@@ -4,36 +4,42 @@ import json
 import os
 import subprocess
 import sys
-from collections import Counter
 
 import pytest
 from click.testing import CliRunner
 
 from pushsum.cli.main import main
-from pushsum.testing.simulator.fault_search import FAULT_NAMES, run_seed
-from pushsum.transfer.fork_detector import ForkDetector
+from pushsum.engine.engine import Engine
+from pushsum.testing.simulator.fault_search import run_seed
+from pushsum.testing.simulator.faults import FAULTS
+from pushsum.testing.simulator.schedules import SCHEDULES
 
-_WAITING_ADOPTER_SEED = 28
-
-
-@pytest.mark.parametrize("first_seed", [0, 20])
-def test_fixed_seeds_pass_and_cover_every_fault(first_seed):
-    counters = Counter()
-    for seed in range(first_seed, first_seed + 20):
-        result = run_seed(seed)
-        if seed != _WAITING_ADOPTER_SEED:
-            assert not result.failures, f"pushsum simulate --seed {seed} --trace: {result.failures}"
-        counters.update(result.counters)
-    assert {*FAULT_NAMES, "RolledBack", "Left", "Adopted", "StripePublished", "ShareCredited"} <= counters.keys()
+RANDOM_FAULT_NAMES = (*FAULTS, "address_families", "blocked_pairs")
 
 
-@pytest.mark.xfail(reason="H63", raises=AssertionError)
-def test_the_fixed_seed_with_a_waiting_adopter_passes():
-    """Only the adopter's missed deadline is expected. The schedule depends on the versions of Python and NumPy."""
-    failures = run_seed(_WAITING_ADOPTER_SEED).failures
-    if failures.keys() - {"progress"}:
-        pytest.fail(f"pushsum simulate --seed {_WAITING_ADOPTER_SEED} --trace: {failures}")
-    assert not failures
+@pytest.mark.parametrize("seed", range(30))
+def test_seed_keeps_every_promise(seed):
+    assert run_seed(seed).failures == {}, f"pushsum simulate --seed {seed} --trace"
+
+
+@pytest.mark.parametrize("name", SCHEDULES)
+@pytest.mark.parametrize("seed", range(2))
+def test_schedule_keeps_every_promise(name, seed):
+    result = run_seed(seed, [name])
+    assert result.failures == {}, f"pushsum simulate --seed {seed} --fault {name} --trace"
+    assert result.counters[name] == 1
+
+
+@pytest.mark.parametrize("name", RANDOM_FAULT_NAMES)
+def test_fault_is_injected_and_keeps_every_promise(name):
+    seed = RANDOM_FAULT_NAMES.index(name)
+    result = run_seed(seed, ["update", name])
+    assert result.failures == {}, f"pushsum simulate --seed {seed} --fault update --fault {name} --trace"
+    assert result.counters[name] > 0
+
+
+def test_life_cycle_restarts_each_peer_dozens_of_times():
+    assert run_seed(2, ["life_cycle"]).counters["restarts"] >= 72
 
 
 def test_trace_is_identical_in_other_processes():
@@ -46,7 +52,7 @@ def test_trace_is_identical_in_other_processes():
         ).stderr
         for hash_seed in ("1", "2")
     ]
-    assert b"ShareCommitted" in traces[0]
+    assert b"BlockApplied" in traces[0]
     assert traces[0] == traces[1]
 
 
@@ -58,7 +64,7 @@ def test_command_sums_the_seeds_of_all_jobs():
 
 
 def test_command_reports_a_failing_seed(monkeypatch):
-    monkeypatch.setattr(ForkDetector, "handle_hello", lambda *_: 1 / 0)
+    monkeypatch.setattr(Engine, "start_round", lambda *_: 1 / 0)
     result = CliRunner().invoke(main, ["simulate", "--seed", "4", "--json"])
     assert (result.exit_code, json.loads(result.stdout)["failed_seeds"]) == (1, [4])
     assert "ZeroDivisionError" in result.stderr

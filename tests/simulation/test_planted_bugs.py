@@ -1,34 +1,23 @@
-"""The oracle can fail: it catches each of these bugs, on a seed or in a story that passes without the bug."""
+"""The oracle can fail: the fault search catches each of these bugs, on a seed that passes without it."""
 
 import dataclasses
 
-import numpy as np
 import pytest
 
-from pushsum.ledger import generation_transitions, records
-from pushsum.ledger.local_mass import LocalMass
-from pushsum.ledger.shares import get_weight
-from pushsum.mixing.member.pending_weight import PendingWeight
-from pushsum.mixing.member.upload import Uploader
-from pushsum.mixing.mixer import GroupMixer
-from pushsum.mixing.owner.gossip import Gossip
-from pushsum.mixing.owner.publish import Publisher
-from pushsum.node import updates
-from pushsum.overlay import handshake
-from pushsum.overlay.writer import StateWriter
+from pushsum.accounts.account import AccountSet
+from pushsum.accounts.author_log import AuthorLog
+from pushsum.accounts.records import BlockApplied
+from pushsum.aggregation.author import Author
+from pushsum.core import update_checks
+from pushsum.core.share_core import ShareCore
+from pushsum.core.state import ReceiptIssued
+from pushsum.engine.engine import Engine
 from pushsum.peer.batch import BatchProcessor
-from pushsum.storage.store import Store
-from pushsum.testing.simulator import swarm_checks
 from pushsum.testing.simulator.fault_search import run_seed
-from pushsum.testing.simulator.history import PromiseViolationError
-from pushsum.transfer.fork_detector import ForkDetector
-from pushsum.transfer.share_receiver import ShareReceiver
-from pushsum.transfer.transfers import Transfers
-from tests.protocol import test_same_model as same_model_stories
-from tests.protocol.support import create_swarm, submit_update
+from pushsum.testing.simulator.violations import PromiseViolationError
+from tests.protocol.support import create_swarm
 
-CRASHES = ("crash", "power_loss", "update")
-MAX_SEED_COUNT = 150
+MAX_SEED_COUNT = 40
 
 
 def wrap_function(owner, name, wrapper):
@@ -37,198 +26,114 @@ def wrap_function(owner, name, wrapper):
     return owner, name, lambda *arguments, **options: wrapper(original, *arguments, **options)
 
 
-def skip_function(owner, name, result=None):
-    return owner, name, lambda *arguments: result
+def return_constant(owner, name, result):
+    return owner, name, lambda *arguments, **options: result
 
 
-def send_before_sync(record_type):
-    """Return a bug with which the processor syncs a record of `record_type` one batch after it has sent."""
+def scale_block(factor):
+    """Return a bug that multiplies the mass of each account's fifth block by `factor`."""
+
+    def apply_block(original, accounts, block, mass, **options):
+        return original(accounts, block, factor * mass if block.head.height == 5 else mass, **options)
+
+    return wrap_function(AccountSet, "apply_block", apply_block)
+
+
+def skip_sync(is_affected):
+    """Return a bug that does not sync a batch with a record for which `is_affected` is true."""
 
     def save_effects(original, processor, effects):
-        was_postponed = vars(processor).get("is_sync_postponed", False)
-        processor.is_sync_postponed = any(isinstance(record, record_type) for record in effects.records)
-        must_sync = (effects.must_sync or was_postponed) and not processor.is_sync_postponed
+        must_sync = effects.must_sync and not any(
+            is_affected(getattr(each, "record", each)) for each in effects.records
+        )
         original(processor, dataclasses.replace(effects, must_sync=must_sync))
 
     return wrap_function(BatchProcessor, "_save_effects", save_effects)
 
 
-def skip_sync(record_type):
-    def write(original, writer, record, sync=False):
-        original(writer, record, sync=sync and not isinstance(record, record_type))
-
-    return wrap_function(StateWriter, "write", write)
-
-
-def refund_weight(original, transfers, channel, outbox):
-    if transfers._get_attempts(channel).failing_since is not None:
-        transfers._state.holding.weight += sum(map(get_weight, outbox.shares))
-    return original(transfers, channel, outbox)
+def drop_sent_entries(original, log, entry_ids, slots):
+    """The author keeps no update once it has uploaded it."""
+    entries = tuple(each for each in log.entries if each.weight_units or each.entry_id not in entry_ids)
+    return original(dataclasses.replace(log, entries=entries), entry_ids, slots)
 
 
-def ignore_share_numbers(original, receiver, arrival):
-    next_number = arrival.first_number + receiver.count_credited(arrival)
-    return original(receiver, dataclasses.replace(arrival, first_number=next_number))
+def offer_only_unsent_entries(original, author, *arguments):
+    has_sent_update = any(each.slots and not each.weight_units for each in author.log.entries)
+    return None if has_sent_update else original(author, *arguments)
 
 
-def skip_earlier_outboxes(original, transfers, channel, outbox):
-    is_own = channel[0] == transfers._state.ledger.head.incarnation
-    return original(transfers, channel, outbox) if is_own else None
+def double_reported_weight(original, core, now):
+    report = original(core, now)
+    return dataclasses.replace(report, joined_weight=2 * report.joined_weight)
 
 
-def announce_unsaved_sequence(original, chain):
-    return original(chain).advance(chain[-1].sequence + 1)
-
-
-def drop_rounding_error(original, holding, stripe, values, scale):
-    original(holding, stripe, values.astype(np.float32), scale)
-
-
-def skip_acknowledgment_record(original, writer, record, **options):
-    original(writer, record, **options)
-    if isinstance(record, records.SharesAcknowledged):
-        writer._effects.records.pop()
-
-
-def keep_pending_mass(original, writer, record, **options):
-    if not isinstance(record, records.PendingCommitted):
-        original(writer, record, **options)
-
-
-def omit_joins(original, reports):
-    return original([dataclasses.replace(report, joins={}) for report in reports])
-
-
-def inflate_scale(original, *arguments):
-    return 10 * original(*arguments)
-
-
-def ignore_base(original, protocol, delta, update_id, base_round_index, *arguments):
-    return original(protocol, delta, update_id, None, *arguments)
-
-
-# Name -> (the attribute to replace and its new value, the faults to inject, the check that must fail)
+# Each has the faults that show it, and the checks of which one must fail.
 BUGS = {
-    "refund on timeout": (wrap_function(Transfers, "_deliver", refund_weight), ("suspend", "message_faults"), "weight"),
-    "double credit": (
-        wrap_function(ShareReceiver, "iterate_due_shares", ignore_share_numbers),
-        CRASHES,
-        "exactly-once",
+    "block counts twice": (scale_block(2), ["update"], {"exactly once"}),
+    "block counts negatively": (scale_block(-1), ["update"], {"exactly once"}),
+    "block loses 1% of its mass": (scale_block(0.99), ["update"], {"exactly once"}),
+    "retry applies again": (return_constant(update_checks, "find_retried_receipt", None), ["update"], {"saved"}),
+    "author drops what it has sent": (
+        wrap_function(AuthorLog, "add_slots", drop_sent_entries),
+        ["update"],
+        {"published", "final"},
     ),
-    "credit acknowledged before sync": (skip_sync(records.ShareCredited), CRASHES, "saved"),
-    "share sent before sync": (skip_sync(records.ShareCommitted), CRASHES, "saved"),
-    "receipt returned before sync": (skip_sync(records.UpdateSaved), CRASHES, "saved"),
-    "processor acknowledges, then syncs": (send_before_sync(records.ShareCredited), CRASHES, "saved"),
-    "processor sends, then syncs": (send_before_sync(records.ShareCommitted), CRASHES, "saved"),
-    "processor returns a receipt, then syncs": (send_before_sync(records.UpdateSaved), CRASHES, "saved"),
-    "step scaled for absent weight": (
-        wrap_function(updates, "_scale_step", inflate_scale),
-        ("update",),
-        "update scale",
+    "author never offers again": (
+        wrap_function(Author, "take_offer", offer_only_unsent_entries),
+        ["update", "kill", "partition"],
+        {"convergence"},
     ),
-    "outbox ignored after restart": (
-        wrap_function(Transfers, "_deliver", skip_earlier_outboxes),
-        CRASHES,
-        "settlement",
+    "receipt is not synced": (skip_sync(lambda each: isinstance(each, ReceiptIssued)), ["power_loss"], {"saved"}),
+    "block is not synced": (
+        skip_sync(lambda each: isinstance(each, BlockApplied)),
+        ["update", "power_loss"],
+        {"saved"},
     ),
-    "skipped rollback check": (skip_function(ForkDetector, "check_evidence"), ("old_disk",), "old disk"),
-    "honest restart rolled back": (
-        wrap_function(handshake, "build_lineage", announce_unsaved_sequence),
-        CRASHES,
-        "honest restart",
+    "update is final at once": (return_constant(Engine, "is_update_final", True), ["update"], {"final"}),
+    "update is published at once": (return_constant(Engine, "is_update_published", True), ["update"], {"published"}),
+    "update is never published": (return_constant(Engine, "is_update_published", False), ["update"], {"published"}),
+    "suspend waits for nothing": (
+        return_constant(Engine, "find_handover_blocker", None),
+        ["update", "suspend"],
+        {"handover"},
     ),
-    "retried update applied twice": (skip_function(updates, "get_receipt"), ("update",), "saved"),
-    "mass rounded to float32": (wrap_function(LocalMass, "add_to_sum", drop_rounding_error), ("update",), "mass"),
-    "state changed without a record": (
-        wrap_function(StateWriter, "write", skip_acknowledgment_record),
-        CRASHES,
-        "recovery",
+    "audit reports a wrong weight": (
+        wrap_function(ShareCore, "get_ledger_report", double_reported_weight),
+        ["update"],
+        {"conservation"},
     ),
-    "snapshot without directory sync": (skip_function(Store, "_sync_directory"), CRASHES, "recovery"),
-    "audit omits departed joins": (wrap_function(swarm_checks, "compute_audit", omit_joins), ("lost_disk",), "audit"),
-    "leaver keeps pending mass": (wrap_function(StateWriter, "write", keep_pending_mass), ("leave",), "handover"),
-    "handover waits for a failed peer": (
-        skip_function(Transfers, "_is_stalled", False),
-        ("lost_disk", "update"),
-        "handover progress",
-    ),
-    "current for ever": (
-        (GroupMixer, "is_current", property(lambda mixer: mixer._clock.mixed_at is not None)),
-        ("sleep",),
-        "current",
-    ),
-    "stale base accepted": (wrap_function(updates, "save_update", ignore_base), ("sleep",), "stale update"),
-    "old mass kept in outboxes": (
-        skip_function(generation_transitions, "_convert_records"),
-        ("generation", "training", "power_loss"),
-        "mass",
-    ),
-    "no gossip between groups": (skip_function(Gossip, "advance"), ("update",), "convergence"),
 }
 
 
 @pytest.mark.parametrize("name", BUGS)
 def test_planted_bug_is_caught(name, monkeypatch):
-    replacement, fault_names, expected_failure = BUGS[name]
-    for seed in range(MAX_SEED_COUNT):
-        with monkeypatch.context() as patch:
-            patch.setattr(*replacement)
-            failures = run_seed(seed, fault_names).failures
-        if expected_failure in failures and not run_seed(seed, fault_names).failures:
-            return
-    pytest.fail(f"no seed below {MAX_SEED_COUNT} failed the check {expected_failure!r}")
+    replacement, fault_names, expected_checks = BUGS[name]
+    with monkeypatch.context() as patches:
+        patches.setattr(*replacement)
+        results = (run_seed(seed, fault_names) for seed in range(MAX_SEED_COUNT))
+        result = next((each for each in results if each.failures.keys() & expected_checks), None)
+    assert result is not None
+    assert run_seed(result.seed, fault_names).failures == {}
 
 
-def test_stale_mass_that_is_not_limited_is_caught(monkeypatch):
-    """After random faults a stale peer usually gets a stale share too, which also raises `stale_shares_limited`."""
-
-    def restart_stale_peer():
-        swarm = create_swarm("abc", staleness_limit_rounds=6)
-        swarm.run_rounds(5)
-        swarm.devices["c"].stop()
-        swarm.run_rounds(5)
-        submit_update(swarm, "a", 30.0)
-        swarm.run_rounds(10)
-        swarm.devices["c"].start()
-        swarm.run_rounds(10)
-
-    restart_stale_peer()
-    monkeypatch.setattr(*skip_function(Uploader, "record_rebase"))
-    with pytest.raises(PromiseViolationError, match="stale peer"):
-        restart_stale_peer()
+def submit_after_isolation():
+    """Cut a peer off for over K rounds, and return the receipt of an update on the estimate that it had before."""
+    swarm = create_swarm("abc", staleness_limit_rounds=6)
+    swarm.devices["a"].get_estimate()
+    swarm.network.set_offline("a", True)
+    swarm.run_rounds(12)
+    return swarm.submit_update("a", has_base=True)
 
 
-def test_a_receipt_that_precedes_its_sync_is_caught(monkeypatch):
-    """The power must fail within one batch, which random faults rarely do. The disk may keep unsynced data."""
-
-    def lose_power_after_receipts():
-        for seed in range(20):
-            swarm = create_swarm("ab", seed=seed)
-            submit_update(swarm, "a", 1.0)
-            swarm.devices["a"].stop(is_power_lost=True)
-
-    lose_power_after_receipts()
-    monkeypatch.setattr(*send_before_sync(records.UpdateSaved))
-    with pytest.raises(PromiseViolationError, match="saved"):
-        lose_power_after_receipts()
-
-
-# Random faults reach these too rarely: whether any of the first seeds does changes with every protocol change.
 @pytest.mark.parametrize(
-    ("replacement", "run_story"),
+    ("replacement", "expected_message"),
     [
-        (
-            (PendingWeight, "reconfigure", lambda self, change: vars(self).update(units=1)),
-            same_model_stories.test_a_group_that_lacks_weight_keeps_an_update_pending_visibly,
-        ),
-        (
-            skip_function(Publisher, "_return_parts"),
-            lambda: same_model_stories.test_an_owner_that_loses_a_heavy_member_does_not_magnify_its_upload("plain"),
-        ),
+        (return_constant(update_checks, "describe_stale_base", None), "accepted a base"),
+        ((Engine, "is_current", True), "is current without a recent message"),
     ],
-    ids=["no wait for weight", "no part returned to an uncounted member"],
 )
-def test_planted_bug_is_caught_in_a_story(replacement, run_story, monkeypatch):
+def test_stale_state_is_caught(replacement, expected_message, monkeypatch):
+    assert submit_after_isolation() is None
     monkeypatch.setattr(*replacement)
-    with pytest.raises(PromiseViolationError, match="same model"):
-        run_story()
+    with pytest.raises(PromiseViolationError, match=expected_message):
+        submit_after_isolation()

@@ -1,11 +1,13 @@
 """Creates format2.txz for test_format2.py: `python -m tests.storage.create_format2_fixture`.
 
-Never run it once format 2 is released: the fixture then stands for directories that users hold.
+Run it in a checkout of commit 7888a9b. Never replace the fixture, since it stands for directories that users hold.
 """
 
 import random
 
-from pushsum.storage.store import MARKER_NAME, STATE_NAME, Store, read_state
+from pushsum.storage.ledger_format import LedgerStore, read_state
+
+from pushsum.storage.store import MARKER_NAME, STATE_NAME
 from pushsum.testing.simulator.disk import SimulatedDisk
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
 from tests.protocol.support import add_peer, create_swarm, fill_tensor
@@ -44,7 +46,7 @@ def run_swarm():
 def replace_log_by_snapshot(disk):
     blobs = {name: data for name, data in disk.get_contents().items() if name not in (STATE_NAME, MARKER_NAME)}
     copy = SimulatedDisk(random.Random(0), contents=blobs)
-    Store(copy).create(read_state(disk))
+    LedgerStore(copy).create(read_state(disk))
     return copy
 
 

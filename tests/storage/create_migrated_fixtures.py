@@ -3,8 +3,9 @@
 Copy it into a checkout of commit 7888a9b, and run `python -m tests.storage.create_migrated_fixtures` there.
 """
 
-from tests.storage.archives import write_archive
 from tests.storage.simulated_swarm import SimulatedSwarm
+
+from tests.storage.archives import write_archive
 from tests.storage.support import FIXTURE_DIRECTORY, load_archive
 
 

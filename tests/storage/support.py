@@ -1,7 +1,6 @@
-"""Helpers for the storage tests, and access to the archives that create_format1_fixtures.py wrote."""
+"""Helpers for the storage tests, and access to the archives that the create_*.py scripts wrote."""
 
 import contextlib
-import functools
 import itertools
 import os
 import random
@@ -9,11 +8,12 @@ from pathlib import Path
 
 import numpy as np
 
-from pushsum.ledger.audit import build_ledger_report, compute_audit
-from pushsum.ledger.state import STATE_SERIALIZER
-from pushsum.ledger.totals import DiskTotals
-from pushsum.storage.store import Store, read_blob, read_state
+from pushsum.storage.frames import FrameFile
+from pushsum.storage.share_format import SHARE_FORMAT
+from pushsum.storage.state_format import Payload
+from pushsum.storage.store import STATE_NAME, Store, read_directory
 from pushsum.testing.simulator.disk import SimulatedDisk
+from pushsum.upgrade.holdings import StoppedDisk, compute_total_holdings
 from tests.storage.archives import read_archive
 
 FIXTURE_DIRECTORY = Path(__file__).parent
@@ -37,12 +37,23 @@ def fail_operation(disk, index, error):
 
 
 def serialize_state(state):
-    return b"".join(STATE_SERIALIZER.encode(state))
+    return b"".join(SHARE_FORMAT.snapshot_serializer.encode(state))
 
 
 def recover_state(files):
-    with contextlib.closing(Store(files)) as store:
+    with contextlib.closing(Store(files, SHARE_FORMAT)) as store:
         return store.recover()
+
+
+def list_payloads(disk):
+    """Return the snapshot and the batches of the state file."""
+    log = FrameFile(disk.open_file(STATE_NAME, "read"), STATE_NAME)
+    return [Payload(log, frame) for frame in log.scan_frames()]
+
+
+def replay_log(replay, disk):
+    snapshot, *batches = list_payloads(disk)
+    return replay(snapshot, iter(batches))
 
 
 def load_archive(name, directory=SWARM_DIRECTORY):
@@ -58,56 +69,17 @@ def write_directory(path, contents):
     return path
 
 
-def assert_mass_equal(mass, expected):
-    assert np.abs(mass - expected).max() <= 1e-12 * np.abs(expected).max()
+def compute_holdings(disks):
+    results = [read_directory(disk, SHARE_FORMAT) for disk in disks]
+    return compute_total_holdings([StoppedDisk(state.replica, state.upgrade, load) for state, load in results])
 
 
-def describe_disk(disk):
-    state = read_state(disk)
-    ledger = state.ledger
-    return {
-        "weight_units": state.holding.weight,
-        "mass": state.compute_mass(),
-        "estimate": state.holding.estimate,
-        "receipts": [(each.update_id, each.round_index, each.digest) for each in state.receipts.recent.values()],
-        "checkpoint": state.checkpoint and state.checkpoint.decode(),
-        "flags": (state.is_joining, state.has_adopted, state.has_left),
-        "chain": [(entry.incarnation, entry.sequence, entry.is_confirmed) for entry in ledger.chain],
-        "evidence": [(peer_id, each.lineage.head.sequence) for peer_id, each in ledger.observations.items()],
-        "cursors": [(receiver, list(inbox.cursors.items())) for receiver, inbox in ledger.inboxes.items()],
-        "outboxes": [(channel, each.first_number, each.last_number) for channel, each in state.outboxes.items()],
-        "addresses": [contact.address for contact in state.contacts.view],
-        "times": (state.clock.local_time, state.clock.mixed_at),
-        "blob_names": sorted(state.list_blob_names()),
-    }
+def assert_mass_equal(mass, expected, max_error=1e-12):
+    error = np.abs(mass - expected).max() / (np.abs(expected).max() or 1.0)
+    assert error <= max_error, f"the relative error of the mass is {error:.3g}"
 
 
-def compute_totals(disks):
-    states = [read_state(disk) for disk in disks]
-    totals = DiskTotals(states[0])
-    for disk, state in zip(disks, states, strict=True):
-        totals.add_disk(state, functools.partial(read_blob, disk))
-    return totals.compute_totals()
-
-
-def assert_totals_equal(disks, expected):
-    mass, weight = compute_totals(disks)
-    assert weight == expected["weight_units"]
+def assert_holdings_equal(disks, expected):
+    mass, weight_units = compute_holdings(disks)
+    assert weight_units == expected["weight_units"]
     assert_mass_equal(mass, expected["mass"])
-
-
-def audit_disks(disks):
-    return compute_audit([build_ledger_report(read_state(disk)) for disk in disks])
-
-
-def compute_receipt_target(expected):
-    peers = [peer for peer in expected["peers"].values() if not peer["is_joining"]]
-    return np.average([peer["contribution"] for peer in peers], 0, [peer["joined_weight"] for peer in peers])
-
-
-def flatten_tensors(tensors):
-    return np.concatenate([tensor.ravel() for tensor in tensors.values()])
-
-
-def compute_error(values, target):
-    return np.linalg.norm(values - target) / np.linalg.norm(target)

@@ -1,4 +1,4 @@
-"""Directories of disk format 1 read and migrate to what pushsum 0.1.0 read from them."""
+"""Directories of disk formats 1 and 2 read and migrate to what their releases read from them."""
 
 import contextlib
 import dataclasses
@@ -11,41 +11,48 @@ import shutil
 import numpy as np
 import pytest
 
+from pushsum.core.state import ADOPTED_BLOB_NAME
 from pushsum.errors import CorruptDataError, StorageError
-from pushsum.ledger.ledger import list_debts
-from pushsum.ledger.shares import BLOCKS_SERIALIZER
-from pushsum.ledger.state import ADOPTED_BLOB_NAME
-from pushsum.ledger.weights import to_float
 from pushsum.storage.files import LocalDirectory
-from pushsum.storage.frames import FrameFile
-from pushsum.storage.migrations import format1_conversion, format1_records, format1_state
-from pushsum.storage.store import STATE_NAME, Store, read_blob, read_state
+from pushsum.storage.migrations import format1_conversion, format1_records, format1_state, format2_conversion
+from pushsum.storage.share_format import SHARE_FORMAT
+from pushsum.storage.store import STATE_NAME, Store, read_directory, read_state
 from pushsum.testing.simulator.disk import SimulatedDisk
+from pushsum.upgrade.holdings import StoppedDisk, compute_total_holdings
+from pushsum.upgrade.state import ESTIMATE_BLOB_NAME
 from tests.storage.support import (
+    FIXTURE_DIRECTORY,
     FORMAT1_DIRECTORY,
     SWARM_NAMES,
     CrashError,
+    assert_holdings_equal,
     assert_mass_equal,
-    assert_totals_equal,
-    audit_disks,
+    compute_holdings,
     fail_operation,
+    list_payloads,
     load_archive,
     recover_state,
     serialize_state,
 )
+from tests.upgrade.support import list_fixture_names, load_fixture
+
+LOADERS = {
+    **{name: lambda name=name: load_archive(name)[0] for name in ("dormant", "joining", "rolled_back")},
+    "release3": lambda: load_archive("release3", FIXTURE_DIRECTORY)[0],
+    **{
+        name: lambda name=name: load_fixture(name)[0]
+        for name in ("1d0bd08-groups-generation", "1d0bd08-groups-faults14")
+    },
+}
 
 
-def describe_receipt(receipt):
-    """Return the fields that a receipt had in format 1, which knew only generation 0."""
-    fields = dataclasses.asdict(receipt)
-    assert fields.pop("generation") == 0
-    return fields
+def describe_receipt(receipt, expected):
+    return {key: getattr(receipt, key) for key in expected}
 
 
-def read_directory(disk):
-    state = read_state(disk)
-    names = state.list_blob_names() - (set() if state.has_adopted else {ADOPTED_BLOB_NAME})
-    return serialize_state(state), {name: bytes(read_blob(disk, name)) for name in names}
+def read_everything(disk):
+    state, load_blob = read_directory(disk, SHARE_FORMAT)
+    return serialize_state(state), {name: bytes(load_blob(name)) for name in state.list_blob_names()}
 
 
 def get_format_version(disk):
@@ -53,72 +60,76 @@ def get_format_version(disk):
 
 
 def check_disk(disk, expected):
-    state = read_state(disk)
-    ledger, dtype = state.ledger, state.schema.estimate_dtype
-    fields = {
-        "weight_units": state.holding.weight,
-        "is_joining": state.is_joining,
-        "has_left": state.has_left,
-        "adopted": np.frombuffer(read_blob(disk, ADOPTED_BLOB_NAME), dtype).tolist() if state.has_adopted else None,
-        "receipts": [describe_receipt(receipt) for receipt in state.receipts.recent.values()],
-        "checkpoint": state.checkpoint and state.checkpoint.decode(),
-        "local_time": state.clock.local_time,
-        "chain": [(entry.incarnation, entry.sequence, entry.started_at) for entry in ledger.chain],
-        "evidence": [dataclasses.astuple(each.lineage) for each in ledger.observations.values()],
-        "joins": list(ledger.joins.items()),
-        "join_holders": ledger.join_holders,
-        "rollback_count": ledger.rollback_count,
-    }
-    assert json.loads(json.dumps(fields)) == {name: expected[name] for name in fields}
+    """Check what every fixture records of a directory."""
+    state, load_blob = read_directory(disk, SHARE_FORMAT)
+    assert (state.has_left, state.rollback_count) == (expected["has_left"], expected["rollback_count"])
+    assert (state.checkpoint and state.checkpoint.decode()) == expected["checkpoint"]
     assert {*(contact.address for contact in state.contacts.view), *state.contacts.lost} >= set(expected["addresses"])
-    assert np.array_equal(state.holding.estimate, np.array(expected["estimate"], dtype))
-    assert_mass_equal(state.compute_mass(), expected["mass"])
-    for fork_depth, expected_debt in enumerate(expected["debts"], 1):
-        debts, mass = list_debts(ledger.chain, fork_depth), np.zeros(state.schema.size)
-        for debt in debts:
-            if debt.blob_name is None:
-                mass += debt.sign * to_float(debt.weight) * np.array(expected["estimate"])
-            else:
-                mass += debt.sign * state.sum_blocks(BLOCKS_SERIALIZER.decode(read_blob(disk, debt.blob_name)))
-        assert sum(debt.sign * debt.weight for debt in debts) == expected_debt["weight_units"]
-        assert_mass_equal(mass, expected_debt["mass"])
+    if "receipts" in expected:
+        receipts = zip(state.receipts.recent.values(), expected["receipts"], strict=True)
+        assert all(describe_receipt(receipt, fields) == fields for receipt, fields in receipts)
+    dtype = state.schema.estimate_dtype
+    estimate = state.pending_join.model if state.pending_join else np.frombuffer(load_blob(ESTIMATE_BLOB_NAME), dtype)
+    assert np.array_equal(estimate.astype(dtype), np.array(expected["estimate"], dtype))
+    return state, load_blob
+
+
+def assert_migrates_whole(disk):
+    disk.before_operation = lambda operation: None
+    converted = read_everything(disk)
+    assert get_format_version(disk) < 3
+    assert serialize_state(recover_state(disk)) == converted[0]
+    disk.lose_power()
+    assert get_format_version(disk) == 3
+    assert read_everything(disk) == converted
 
 
 @pytest.mark.parametrize("name", SWARM_NAMES)
-def test_swarm_is_read_without_writing_and_migrates_whole(name, stripe_count):
+def test_a_swarm_of_format_1_is_read_without_writing_and_migrates_whole(name):
     disks, expected = load_archive(name)
     for disk_name, disk in disks.items():
         fail_operation(disk, 0, AssertionError("a reader changed the directory"))
-        check_disk(disk, expected["peers"][disk_name])
-    assert_totals_equal(disks.values(), expected)
-    # An old disk that is not yet detected, or a lost join record, unbalances the audit in either format.
-    if not expected["audit"]["mismatches"] and expected["audit"]["departed_weight"] >= 0:
-        audit = audit_disks(disks.values())
-        assert audit.is_balanced
-        # The release's totals count a retired incarnation's share in flight, which its audit reported as departed.
-        live_units, held_units = (
-            expected["weight_units"],
-            sum(each["weight_units"] for each in expected["peers"].values()),
+        state, load_blob = check_disk(disk, peer := expected["peers"][disk_name])
+        adopted = (
+            np.frombuffer(load_blob(ADOPTED_BLOB_NAME), state.schema.estimate_dtype) if state.has_adopted else None
         )
-        assert audit.joined_weight == expected["audit"]["joined_weight"]
-        assert (audit.live_weight, audit.in_flight_weight) == (to_float(live_units), to_float(live_units - held_units))
-        assert audit.weight_error == 0
+        assert (None if adopted is None else adopted.tolist()) == peer["adopted"]
+        assert bool(state.pending_join and state.pending_join.adopts_estimate) == peer["is_joining"]
+        assert state.clock.local_time == peer["local_time"]
+        assert_holdings_equal([disk], peer)
+    peer_ids = [peer["chain"][0][0] for peer in expected["peers"].values() if peer["chain"]]
+    # The release counted an undetected copy twice.
+    if len(set(peer_ids)) == len(peer_ids):
+        assert_holdings_equal(disks.values(), expected)
     for disk in disks.values():
-        disk.before_operation = lambda operation: None
-        converted = read_directory(disk)
-        assert get_format_version(disk) == 1
-        assert serialize_state(recover_state(disk)) == converted[0]
-        disk.lose_power()
-        assert get_format_version(disk) == 2
-        assert read_directory(disk) == converted
+        assert_migrates_whole(disk)
 
 
-def test_fixture_logs_have_every_record_type_and_variant():
+@pytest.mark.parametrize("name", list_fixture_names(""))
+def test_a_swarm_of_format_2_is_read_without_writing_and_migrates_whole(name):
+    disks, expected = load_fixture(name)
+    peers = expected["peers"]
+    for disk_name, disk in disks.items():
+        fail_operation(disk, 0, AssertionError("a reader changed the directory"))
+        state, _ = check_disk(disk, peer := peers[disk_name])
+        assert (state.joined_weight, state.generation_number) == (peer["joined_units"], peer["generation"])
+        assert list(dataclasses.astuple(state.clock)[:4]) == peer["clock"]
+    has_copy = len({peer["peer_id"] for peer in peers.values()}) < len(peers)
+    has_trainer = any(
+        each and each.training for each in (read_state(d, SHARE_FORMAT).upgrade.directory for d in disks.values())
+    )
+    if not (has_copy or has_trainer):
+        number = max(peer["generation"] for peer in peers.values())
+        assert_holdings_equal([disks[key] for key, peer in peers.items() if peer["generation"] == number], expected)
+    for disk in disks.values():
+        assert_migrates_whole(disk)
+
+
+def test_logs_of_format_1_have_every_record_type_and_variant():
     kinds = set()
     for disk in (disk for name in SWARM_NAMES for disk in load_archive(name)[0].values()):
-        log = FrameFile(disk.open_file(STATE_NAME, "read"), STATE_NAME)
-        for frame in list(log.scan_frames())[1:]:
-            for record in format1_records.BATCH_SERIALIZER.decode(log.file.read(frame.offset, frame.size)):
+        for batch in list_payloads(disk)[1:]:
+            for record in batch.decode(format1_records.BATCH_SERIALIZER):
                 variant = getattr(record, "plan", None) or getattr(record, "content", None)
                 kinds |= {type(record), type(variant), getattr(record, "mode", None)}
     classes = [each for each in vars(format1_records).values() if dataclasses.is_dataclass(each)]
@@ -127,13 +138,13 @@ def test_fixture_logs_have_every_record_type_and_variant():
 
 
 @pytest.mark.parametrize("error", [CrashError(), OSError(errno.ENOSPC, "disk full")])
-@pytest.mark.parametrize("name", ["dormant", "joining", "rolled_back"])
+@pytest.mark.parametrize("name", LOADERS)
 def test_failure_at_every_operation_of_the_migration_loses_nothing(name, error):
     rng = random.Random(0)
-    for original in load_archive(name)[0].values():
-        contents, expected, operations = original.get_contents(), read_directory(original), []
+    for original in itertools.islice(LOADERS[name]().values(), 6):
+        contents, expected, operations = original.get_contents(), read_everything(original), []
         original.before_operation = operations.append
-        Store(original).recover()
+        Store(original, SHARE_FORMAT).recover()
         for index, is_power_lost in itertools.product(range(len(operations)), (False, True)):
             disk = SimulatedDisk(rng, contents=contents)
             fail_operation(disk, index, error)
@@ -141,36 +152,37 @@ def test_failure_at_every_operation_of_the_migration_loses_nothing(name, error):
                 recover_state(disk)
             if is_power_lost:
                 disk.lose_power()
-            assert read_directory(disk) == expected
+            assert read_everything(disk) == expected
             fail_operation(disk, rng.randrange(len(operations)), CrashError())
             with contextlib.suppress(CrashError):
                 recover_state(disk)
             disk.before_operation = lambda operation: None
             recover_state(disk)
             disk.lose_power()
-            assert get_format_version(disk) == 2
-            assert read_directory(disk) == expected
+            assert get_format_version(disk) == 3
+            assert read_everything(disk) == expected
 
 
 @pytest.mark.parametrize("held_weight", [2**64, -(2**64)])
 def test_huge_estimate_of_a_tiny_weight_does_not_round_away_held_mass(held_weight):
-    log = FrameFile(LocalDirectory(FORMAT1_DIRECTORY / "peer").open_file(STATE_NAME, "read"), STATE_NAME)
-    with contextlib.closing(log.file):
-        frame = next(log.scan_frames())
-        old = format1_state.SNAPSHOT_SERIALIZER.decode(log.file.read(frame.offset, frame.size))
+    old = list_payloads(LocalDirectory(FORMAT1_DIRECTORY / "peer"))[0].decode(format1_state.SNAPSHOT_SERIALIZER)
     own_mass, held_mass = np.random.default_rng(0).standard_normal((2, old.schema.size))
     old.holding = format1_state.Holding(own_mass * 2**30, 2**34, None)
     old.held = [format1_state.HeldMass(held_mass, held_weight)]
-    assert_mass_equal(format1_conversion.convert_state(old, {})[0].compute_mass(), own_mass + held_mass)
+    old.ledger.chain = [format1_state.Incarnation(1, 0, None, 0, True, [])]
+    state, blobs = format2_conversion.convert_state(format1_conversion.convert_state(old, None)[0], None)
+    disk = StoppedDisk(state.replica, state.upgrade, lambda name: b"".join(blobs[name]()))
+    assert_mass_equal(compute_total_holdings([disk])[0], own_mass + held_mass)
 
 
-def test_damaged_directory_is_refused_and_left_unchanged():
-    for original in load_archive("dormant")[0].values():
-        for name, data in original.get_contents().items():
+@pytest.mark.parametrize("name", ["dormant", "release3"])
+def test_damaged_directory_is_refused_and_left_unchanged(name):
+    for original in LOADERS[name]().values():
+        for file_name, data in original.get_contents().items():
             if data:
-                contents = original.get_contents() | {name: data[:70] + bytes([data[70] ^ 1]) + data[71:]}
+                contents = original.get_contents() | {file_name: data[:70] + bytes([data[70] ^ 1]) + data[71:]}
                 disk = SimulatedDisk(random.Random(0), contents=contents)
-                with pytest.raises(CorruptDataError, match=name):
+                with pytest.raises(CorruptDataError, match=file_name):
                     recover_state(disk)
                 assert disk.get_contents() == contents
 
@@ -179,19 +191,24 @@ def test_directory_with_an_unchecked_adopt_value_keeps_its_update():
     disks, receipts = load_archive("unchecked_adopt", FORMAT1_DIRECTORY)
     assert disks.keys() >= {"none", "zero", "one"}
     for name, disk in disks.items():
-        for state in (read_state(disk), recover_state(disk), read_state(disk)):
-            assert state.is_joining is False
-            assert describe_receipt(state.receipts.recent["update"]) == receipts[name]
-            assert (state.holding.weight, state.compute_mass().tolist()) == (2 * 2**64, [2, 4, 6])
+        for state in (read_state(disk, SHARE_FORMAT), recover_state(disk), read_state(disk, SHARE_FORMAT)):
+            assert state.pending_join is None
+            assert describe_receipt(state.receipts.recent["update"], receipts[name]) == receipts[name]
             assert state.checkpoint == b"trainer"
+        mass, weight_units = compute_holdings([disk])
+        assert (weight_units, mass.tolist()) == (2 * 2**64, [2, 4, 6])
 
 
 def test_the_fixture_of_the_first_release_migrates(tmp_path):
     expected = json.loads((FORMAT1_DIRECTORY / "expected.json").read_text())
     files = LocalDirectory(shutil.copytree(FORMAT1_DIRECTORY / "peer", tmp_path / "peer"))
-    for state in (read_state(files), recover_state(files), read_state(files)):
-        assert state.holding.weight == expected["weight_units"]
-        assert state.compute_mass().tolist() == expected["mass"]
-        assert [describe_receipt(receipt) for receipt in state.receipts.recent.values()] == expected["receipts"]
+    for state in (read_state(files, SHARE_FORMAT), recover_state(files), read_state(files, SHARE_FORMAT)):
+        receipts = zip(state.receipts.recent.values(), expected["receipts"], strict=True)
+        assert all(describe_receipt(receipt, fields) == fields for receipt, fields in receipts)
         assert state.checkpoint == b"trainer"
-        assert sorted(map(list, state.staged)) == expected["open_share_ids"] != []
+        assert (
+            sum(bool(share.conditions) for share in state.upgrade.shares.values())
+            == len(expected["open_share_ids"])
+            > 0
+        )
+        assert_holdings_equal([files], expected)

@@ -13,42 +13,53 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from pushsum.accounts.records import ContributionAdded
+from pushsum.accounts.state import create_state
+from pushsum.core.state import ReceiptIssued, ReplicaChanged, ShareState, apply_record
 from pushsum.errors import CorruptDataError, DirectoryInUseError, StorageError
-from pushsum.ledger.records import Started, UpdateSaved
-from pushsum.ledger.state import create_state
-from pushsum.ledger.transitions import apply_record
 from pushsum.overlay.effects import Effects
 from pushsum.results import Receipt
+from pushsum.storage import store as store_module
 from pushsum.storage.files import LocalDirectory
 from pushsum.storage.frames import FrameFile
-from pushsum.storage.store import MARKER_NAME, STATE_NAME, SnapshotPolicy, Store, read_state
+from pushsum.storage.share_format import SHARE_FORMAT
+from pushsum.storage.store import MARKER_NAME, STATE_NAME, SnapshotPolicy, Store
 from pushsum.tensors.schema import TensorSchema
-from pushsum.tensors.sparse import SparseVector
 from pushsum.testing.simulator.disk import SimulatedDisk
 from tests.storage.support import CrashError, fail_operation, recover_state, serialize_state
 
-# A float64 estimate, and pending mass.
-STATE_BYTES_PER_PARAMETER = 16
+# The unsealed mass.
+STATE_BYTES_PER_PARAMETER = 8
 FREQUENT_SNAPSHOTS = SnapshotPolicy(max_log_ratio=1.0, min_log_bytes=0)
 
 
-def create_started_state(size=200):
-    state = create_state("swarm", TensorSchema.from_tensors({"w": np.zeros(size)}), np.arange(size) / 7, 3.0, False)
-    apply_record(state, Started(1, 0, None))
+def open_store(files, policy=None):
+    return Store(files, SHARE_FORMAT, policy)
+
+
+def read_state(files):
+    return store_module.read_state(files, SHARE_FORMAT)
+
+
+def create_joined_state(size=200):
+    state = ShareState("swarm", create_state(TensorSchema.from_tensors({"w": np.zeros(size)}), 1, 3 * 2**64), None)
+    apply_record(state, ReplicaChanged(ContributionAdded(np.arange(size) / 7, 3.0, (0, 0))))
     return state
 
 
 def apply_update(state, must_sync=True):
     index = state.receipts.count + 1
     delta = np.random.default_rng(index).standard_normal(state.schema.size, np.float32)
-    record = UpdateSaved(Receipt(f"u{index}", index, 0, 1.0, ""), SparseVector.from_dense(delta), None)
-    apply_record(state, record)
-    return Effects([record], must_sync)
+    receipt = Receipt(f"u{index}", index, 0, 1.0, "")
+    records = [ReplicaChanged(ContributionAdded(delta, 3.0, (index, index))), ReceiptIssued(receipt, None)]
+    for record in records:
+        apply_record(state, record)
+    return Effects(records, must_sync)
 
 
 def populate_directory(files, update_count=3, policy=None, size=200):
-    state = create_started_state(size)
-    with contextlib.closing(Store(files, policy)) as store:
+    state = create_joined_state(size)
+    with contextlib.closing(open_store(files, policy)) as store:
         store.create(state)
         for _ in range(update_count):
             store.save(apply_update(state), state)
@@ -60,7 +71,7 @@ def test_recovery_is_bit_exact_and_the_log_continues(tmp_path, policy):
     files = LocalDirectory(tmp_path / "new" / "peer")
     assert recover_state(files) is None
     state = populate_directory(files, 10, policy)
-    with contextlib.closing(Store(files, policy)) as store:
+    with contextlib.closing(open_store(files, policy)) as store:
         recovered = store.recover()
         assert serialize_state(recovered) == serialize_state(state)
         store.save(apply_update(recovered, must_sync=False), recovered)
@@ -69,9 +80,9 @@ def test_recovery_is_bit_exact_and_the_log_continues(tmp_path, policy):
 
 def test_directory_is_private_and_locked_but_readable(tmp_path):
     state = populate_directory(LocalDirectory(tmp_path))
-    with contextlib.closing(Store(LocalDirectory(tmp_path))):
+    with contextlib.closing(open_store(LocalDirectory(tmp_path))):
         with pytest.raises(DirectoryInUseError, match="in use"):
-            Store(LocalDirectory(tmp_path))
+            open_store(LocalDirectory(tmp_path))
         assert serialize_state(read_state(LocalDirectory(tmp_path))) == serialize_state(state)
     assert stat.S_IMODE(tmp_path.stat().st_mode) == 0o700
     assert {stat.S_IMODE(path.stat().st_mode) for path in tmp_path.iterdir()} == {0o600}
@@ -80,7 +91,7 @@ def test_directory_is_private_and_locked_but_readable(tmp_path):
 def test_unusable_paths_are_named(tmp_path):
     (tmp_path / "file").write_text("text")
     with pytest.raises(StorageError, match=r"cannot use data directory .*file"):
-        Store(LocalDirectory(tmp_path / "file"))
+        open_store(LocalDirectory(tmp_path / "file"))
     with pytest.raises(StorageError, match="not a peer's data directory"):
         read_state(LocalDirectory(tmp_path))
     with pytest.raises(StorageError, match="No such file"):
@@ -124,7 +135,7 @@ def test_failure_at_every_operation_loses_nothing_acknowledged(error, is_recover
     for operation_index, seed in itertools.product(range(40), range(5)):
         disk = SimulatedDisk(random.Random(seed))
         fail_operation(disk, operation_index, error)
-        state, store = create_started_state(), Store(disk, FREQUENT_SNAPSHOTS)
+        state, store = create_joined_state(), open_store(disk, FREQUENT_SNAPSHOTS)
         allowed = [None, serialize_state(state)]
         with pytest.raises((CrashError, StorageError)):
             store.create(state)
@@ -149,8 +160,8 @@ def test_failure_at_every_operation_loses_nothing_acknowledged(error, is_recover
 
 
 def test_blob_is_deleted_only_after_the_log_is_synced():
-    disk, state = SimulatedDisk(random.Random(0)), create_started_state()
-    store = Store(disk)
+    disk, state = SimulatedDisk(random.Random(0)), create_joined_state()
+    store = open_store(disk)
     store.create(state)
     store.save_blob("old", [b"ab", b"c"])
     store.save_blob("new", [b"d"])
@@ -165,7 +176,7 @@ def test_blob_is_deleted_only_after_the_log_is_synced():
 
 def test_flipped_bit_in_a_blob_is_found_at_recovery(tmp_path):
     populate_directory(LocalDirectory(tmp_path))
-    with contextlib.closing(Store(LocalDirectory(tmp_path))) as store:
+    with contextlib.closing(open_store(LocalDirectory(tmp_path))) as store:
         store.save_blob("mass", [b"values"])
     path = tmp_path / "peer.blob.mass"
     path.write_bytes(path.read_bytes().replace(b"values", b"walues"))
@@ -175,8 +186,8 @@ def test_flipped_bit_in_a_blob_is_found_at_recovery(tmp_path):
 
 def test_snapshots_bound_disk_use_and_add_little_to_the_bytes_written(tmp_path):
     size, update_count = 50_000, 100
-    state = create_started_state(size)
-    with contextlib.closing(Store(LocalDirectory(tmp_path))) as store:
+    state = create_joined_state(size)
+    with contextlib.closing(open_store(LocalDirectory(tmp_path))) as store:
         store.create(state)
         for _ in range(update_count):
             store.save(apply_update(state), state)
@@ -199,20 +210,22 @@ def test_recovery_memory_does_not_grow_with_the_log(tmp_path):
 @settings(derandomize=True, max_examples=300, deadline=None)
 @given(st.integers(0, 600), st.integers(0, 20), st.binary(max_size=20))
 def test_fuzzed_snapshot_with_a_valid_checksum_is_decoded_or_refused(offset, size, replacement):
-    payload = bytearray(serialize_state(create_started_state(2)))
+    payload = bytearray(serialize_state(create_joined_state(2)))
     payload[offset : offset + size] = replacement
     disk = SimulatedDisk(random.Random(0))
     frames = FrameFile(disk.open_file(STATE_NAME, "create"), STATE_NAME)
+    frames.version = SHARE_FORMAT.version
     frames.append_frame([payload])
     frames.sync()
     try:
         state = read_state(disk)
     except CorruptDataError:
         return
-    assert state.holding.weight == 3 * 2**64
+    state.verify()
+    assert serialize_state(state)
 
 
-@pytest.mark.parametrize(("snapshot_mb", "expected_log_mb"), [(1, 8), (60, 180), (600, 1200)])
+@pytest.mark.parametrize(("snapshot_mb", "expected_log_mb"), [(1, 8), (10, 50), (60, 120), (600, 1200)])
 def test_log_of_a_large_model_is_limited_in_bytes(snapshot_mb, expected_log_mb):
     sizes = expected_log_mb * 10**6 - 1, expected_log_mb * 10**6
     assert [SnapshotPolicy().is_due(snapshot_mb * 10**6, size, 0.0) for size in sizes] == [False, True]

@@ -124,7 +124,7 @@ def test_publish_gap_is_the_longest_wait_of_a_healthy_peer():
     completion_times_s = {0: range(12), 1: [0, 1, 2, 3, 7, 8, 9, 10, 11], 2: [0, 1]}
     samples = [
         history.Sampled.model_construct(
-            time_s=time_s, peer=peer, estimate=np.zeros(1), counters={"rounds_completed": 1}
+            time_s=time_s, peer=peer, estimate=np.zeros(1), counters={"rounds_completed": 1, "updates_published": 1}
         )
         for peer, times_s in completion_times_s.items()
         for time_s in times_s

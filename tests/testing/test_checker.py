@@ -6,23 +6,16 @@ import gzip
 import math
 from pathlib import Path
 
-import numpy as np
 import pytest
 
+from pushsum.core.audit import compute_running_audit
 from pushsum.errors import InvalidInputError
-from pushsum.ledger.audit import compute_audit
-from pushsum.testing.oracle import accounting, history
+from pushsum.testing.oracle import accounting, contents, history
 from pushsum.testing.oracle.checker import check_summaries
-from pushsum.testing.oracle.disks import DiskReader, decode_report
-from pushsum.testing.oracle.history import Amount
-from pushsum.testing.oracle.projection import Projection
+from pushsum.testing.oracle.disks import decode_report
 from pushsum.testing.oracle.summary import MAX_SUMMARY_SIZE_BYTES, read_summary, summarize_history
 from pushsum.testing.scenarios.definition import Checks, Scenario
 from pushsum.testing.scenarios.runner import run_scenario
-from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from pushsum.wire.messages import MaskedUpload, UploadOutcome
-from tests.protocol.support import create_swarm, find_non_owner, submit_update
-from tests.protocol.test_masked_uploads import create_masked_swarm, update_until
 
 SCENARIO = Scenario(
     peer_count=4,
@@ -68,28 +61,44 @@ def test_true_history_passes(find_broken_promises):
     assert find_broken_promises() == set()
 
 
-def test_one_unit_of_extra_weight_is_caught(records, find_broken_promises):
-    records[-1].disks[0].holdings.weight_units += 1
+def get_running_stripe(records):
+    return records[-1].group_contents[0].stripes[0]
+
+
+def test_one_unit_of_extra_weight_on_a_disk_is_caught(records, find_broken_promises):
+    records[-1].disks[0].weight_units += 1
+    assert find_broken_promises() == {"conservation"}
+
+
+def test_one_unit_of_extra_weight_in_the_divisor_is_caught(records, find_broken_promises):
+    get_running_stripe(records).carried_weight_units += 1
     assert find_broken_promises() == {"conservation"}
 
 
 def test_tiny_mass_drift_is_caught(records, find_broken_promises):
-    holdings = records[-1].disks[0].holdings
-    holdings.mass = holdings.mass + 1e-9
+    get_running_stripe(records).remainder = get_running_stripe(records).remainder + 1e-9
     assert find_broken_promises() == {"conservation"}
 
 
-def test_update_applied_twice_is_caught(records, find_broken_promises):
-    holdings = records[-1].disks[0].holdings
-    holdings.mass = holdings.mass + select_records(records, history.UpdateSent)[0].delta
+@pytest.mark.parametrize("extra_count", [1, -1])
+def test_update_that_counts_twice_or_not_at_all_is_caught(records, find_broken_promises, extra_count):
+    stripe = get_running_stripe(records)
+    stripe.remainder = stripe.remainder + extra_count * select_records(records, history.UpdateSent)[0].delta
     assert "conservation" in find_broken_promises()
 
 
 def test_wrong_departed_weight_is_caught(records, find_broken_promises):
-    """The total is right, but the survivors' ledgers disagree with the destroyed disk."""
-    select_records(records, history.DiskLost)[0].disk.holdings.weight_units -= 2**30
-    records[-1].disks[0].holdings.weight_units += 2**30
+    """The total is right, but the audit disagrees with the destroyed disk."""
+    select_records(records, history.DiskLost)[0].disk.weight_units -= 2**30
+    records[-1].disks[0].weight_units += 2**30
     assert find_broken_promises() == {"conservation"}
+
+
+def test_final_receipt_of_an_update_that_a_destroyed_disk_could_lose_is_caught(records, find_broken_promises):
+    disk = select_records(records, history.DiskLost)[0].disk
+    final = next(each for each in select_records(records, history.UpdateFinalized) if each.peer == disk.peer)
+    disk.non_final_index_ranges = [(final.receipt.update_index, final.receipt.update_index)]
+    assert find_broken_promises() == {"saved"}
 
 
 def test_acknowledged_update_missing_from_the_disk_is_caught(records, find_broken_promises):
@@ -160,11 +169,12 @@ def test_exceeded_limit_fails_a_run_that_keeps_every_promise(history_path, name,
 
 
 def test_summary_lists_each_join_once_and_gives_the_same_audit(history_path, records):
-    originals = [decode_report(disk.ledger_report) for disk in records[-1].disks]
-    reports = [decode_report(report) for report in summarize_history(history_path).ledger_reports]
+    originals = [decode_report(disk.audit_report) for disk in records[-1].disks]
+    reports = [decode_report(report) for report in summarize_history(history_path).audit_reports]
     assert sum(len(report.joins) for report in originals) > SCENARIO.peer_count
     assert sum(len(report.joins) for report in reports) == SCENARIO.peer_count
-    assert compute_audit(reports) == compute_audit(originals)
+    first, second = dict(enumerate(reports)), dict(enumerate(originals))
+    assert compute_running_audit(first, first) == compute_running_audit(second, second)
 
 
 def test_summary_that_inflates_to_3_gb_is_refused(tmp_path):
@@ -173,167 +183,20 @@ def test_summary_that_inflates_to_3_gb_is_refused(tmp_path):
         read_summary(path)
 
 
-def test_negative_departed_weight_is_unbalanced():
-    def create_totals(weight_units):
-        return accounting.DiskTotals(holdings=Amount(mass=np.zeros(1), weight_units=weight_units))
-
-    balance = accounting.Balance(contributed=create_totals(2).holdings, live=create_totals(3), lost=create_totals(-1))
-    (violation,) = accounting.reconcile_balance(balance, (0, 1)).list_violations()
-    assert "departed weight is negative" in violation
-
-
 def test_unwritable_history_path_is_invalid_input(history_path):
     with pytest.raises(InvalidInputError, match="cannot write the history"):
         history.HistoryWriter(history_path / "history.jsonl")
 
 
-def create_amount(mass, weight=0):
-    return Amount(mass=np.array([float(mass)]), weight_units=weight * 2**64)
-
-
-def create_disk(peer, mass, weight=1, rollback_count=0, **channels):
-    holdings = create_amount(mass, weight)
-    return history.Disk(peer=peer, holdings=holdings, last_receipt=None, rollback_count=rollback_count, **channels)
-
-
-def reconcile_disks(disks, lost_disks=(), restored_disk=None):
-    """Reconcile the disks of peers 0 and 1, each of which joined with a weight of 1 and a mass of 10."""
-    book = accounting.ReceiptBook((0, 1))
-    for peer in range(2):
-        book.add_record(history.Joined(peer=peer, weight=1.0, model=np.full(1, 10.0)))
-    for disk in lost_disks:
-        book.add_record(history.DiskLost(disk=disk))
-    if restored_disk:
-        book.add_record(history.DiskCopied(time_s=0, source_peer=restored_disk.peer, disk=restored_disk))
-    return accounting.reconcile_balance(book.build_balance(disks), (0, 1))
-
-
-@pytest.mark.parametrize("credited_fraction", [0, 0.5, 1, 2])
-@pytest.mark.parametrize("cursor", [0, 1])
-def test_share_that_an_overwritten_disk_credited_counts_exactly_as_its_copy_records(cursor, credited_fraction):
-    sender = create_disk(1, 8, committed={"b:a:1": create_amount(2)})
-    restored = create_disk(0, 10 + 2 * credited_fraction, cursors={"b:a": cursor})
-    overwritten, backup = create_disk(0, 12, cursors={"b:a": 1}), create_disk(0, 10, cursors={"b:a": 0})
-    result = reconcile_disks([restored, sender], [overwritten], backup)
-    assert (result.list_violations() == []) == (credited_fraction == cursor)
-
-
 @pytest.mark.parametrize(
-    ("is_delivered", "is_rolled_back", "is_accepted"), [(False, False, True), (True, False, False), (True, True, True)]
+    ("module", "expected"), [(accounting, {"base", "results", "testing"}), (contents, {"base", "testing"})]
 )
-def test_restored_disk_must_roll_back_once_its_original_has_delivered_mass(is_delivered, is_rolled_back, is_accepted):
-    committed = {} if is_delivered else {"a:b:6": create_amount(2)}
-    overwritten = create_disk(0, 8, commit_counts={"a:b": 6}, committed=committed)
-    receiver = create_disk(1, 10 + 2 * is_delivered, cursors={"a:b": 5 + is_delivered})
-    backup = create_disk(0, 10, commit_counts={"a:b": 5})
-    restored = create_disk(0, 0, weight=0, rollback_count=1) if is_rolled_back else backup
-    assert (reconcile_disks([restored, receiver], [overwritten], backup).list_violations() == []) == is_accepted
-
-
-@pytest.mark.parametrize("cursor", [0, 1])
-def test_share_in_an_outbox_to_the_same_disk_counts_once(cursor):
-    disk = create_disk(0, 8 + 2 * cursor, committed={"a:c:1": create_amount(2)}, cursors={"a:c": cursor})
-    assert reconcile_disks([disk, create_disk(1, 10)]).list_violations() == []
-
-
-@pytest.mark.parametrize("is_leaver_lost", [False, True])
-def test_shares_inside_nested_handovers_count_with_the_disk_that_holds_them(is_leaver_lost):
-    # The innermost share goes to an inbox that is itself in flight.
-    inner = history.Channels(committed={"a:c:1": create_amount(10, 1)})
-    outer = history.Channels(cursors={"a:c": 0}, handovers={"d:b:1": inner})
-    leaver, successor = create_disk(0, 0, weight=0, handovers={"a:b:1": outer}), create_disk(1, 10, cursors={"a:b": 0})
-    result = reconcile_disks([successor], [leaver]) if is_leaver_lost else reconcile_disks([leaver, successor])
-    assert (result.list_violations(), result.departed.weight_units) == ([], is_leaver_lost * 2**64)
-
-
-def sum_simulated_disks(devices, projection, directory):
-    for device in devices:
-        (directory / device.name).mkdir(exist_ok=True)
-        for name, content in device.disk.get_contents().items():
-            (directory / device.name / name).write_bytes(content)
-    reader = DiskReader(projection)
-    disks = [reader.read_disk(index, directory / device.name) for index, device in enumerate(devices)]
-    return accounting.sum_disks(disks, projection.bounds)
-
-
-@pytest.mark.parametrize("has_recovery", [False, True])
-@pytest.mark.parametrize("lost_type", [MaskedUpload, UploadOutcome])
-def test_masked_upload_counts_once_while_open_sealed_and_refunded(request, tmp_path, lost_type, has_recovery):
-    if not has_recovery:
-        request.getfixturevalue("without_sum_recovery")
-    swarm, owner, members = create_masked_swarm()
-    projection = Projection(swarm.workload.get_model(0), 16)
-    devices = [swarm.devices[name] for name in (*members, owner)]
-    sent = update_until(swarm, lost_type, is_lost=True)
-    expected = projection.project_tensors(swarm.schema.split(swarm.oracle.compute_total(swarm.oracle.list_live()).mass))
-
-    def check_disks():
-        total = sum_simulated_disks(devices, projection, tmp_path).compute_total()
-        np.testing.assert_allclose(total.mass, expected, rtol=0, atol=1e-10)
-
-    swarm.devices[owner].stop()
-    swarm.network.intercept = None
-    check_disks()
-    wait_for_convergence(swarm, members)
-    leaver = next(sender for sender, _, message in sent if isinstance(message, MaskedUpload))
-    complete_handover(swarm, leaver, is_permanent=True)
-    check_disks()
-    swarm.devices[owner].start()
-    wait_for_convergence(swarm)
-    assert bool(swarm.oracle.record_counts["UploadRefunded"]) == (has_recovery or lost_type is MaskedUpload)
-    check_disks()
-
-
-def test_disks_balance_at_every_step_of_a_leave(tmp_path):
-    swarm = create_swarm("abc")
-    projection, handover_cursor_count = Projection(swarm.workload.get_model(0), 16), 0
-    leaver_name = find_non_owner(swarm)
-    devices = list(swarm.devices.values())
-
-    def check_disks():
-        nonlocal handover_cursor_count
-        totals = sum_simulated_disks(devices, projection, tmp_path)
-        handover_cursor_count += sum(len(handover.cursors) for handover in totals.handovers.values())
-        assert totals.compute_total().weight_units == 3 * 2**64
-        np.testing.assert_allclose(totals.compute_total().mass, expected.mass, rtol=0, atol=1e-11)
-        return leaver_name not in swarm.devices
-
-    submit_update(swarm, leaver_name, 3.0)
-    expected = sum_simulated_disks(devices, projection, tmp_path).compute_total()
-    swarm.devices[leaver_name].hand_over(100, is_permanent=True)
-    assert swarm.run_rounds(10, check_disks)
-    assert handover_cursor_count > 0
-
-
-@pytest.mark.parametrize(
-    ("is_original_lost", "clone_weight", "rollback_count", "is_accepted"),
-    [
-        (False, 0, 1, True),
-        (False, 1, 0, False),
-        (True, 0, 1, True),
-        (True, 1, 0, True),
-        (True, 1, 1, False),
-    ],
-)
-def test_clone_keeps_its_weight_only_in_place_of_a_lost_original(
-    is_original_lost, clone_weight, rollback_count, is_accepted
-):
-    book = accounting.ReceiptBook((0, 1))
-    book.add_record(history.Joined(peer=0, weight=1.0, model=np.ones(1)))
-    book.add_record(history.DiskCopied(time_s=0, source_peer=0, disk=create_disk(1, 1)))
-    disks = [create_disk(1, clone_weight, clone_weight, rollback_count), create_disk(0, 1)]
-    if is_original_lost:
-        book.add_record(history.DiskLost(disk=disks.pop()))
-    result = accounting.reconcile_balance(book.build_balance(disks), (0, 1))
-    assert (result.list_violations() == []) == is_accepted
-
-
-def test_accounting_imports_no_peer_code():
-    tree = ast.parse(Path(accounting.__file__).read_text(encoding="utf-8"))
+def test_accounting_imports_no_peer_code(module, expected):
+    tree = ast.parse(Path(module.__file__).read_text(encoding="utf-8"))
     packages = {
         node.module.split(".")[1] for node in ast.walk(tree) if getattr(node, "module", "").startswith("pushsum")
     }
-    assert packages == {"base", "results", "testing"}
+    assert packages == expected
 
 
 def test_incomplete_last_line_is_discarded_on_reopening(history_path, records, tmp_path):

@@ -9,6 +9,7 @@ import pytest
 from pushsum import Receipt
 from pushsum.testing.oracle import history
 from pushsum.testing.oracle.checker import check_summaries
+from pushsum.testing.oracle.contents import Contents, LabelledSum, StripeContents, encode_ranges
 from pushsum.testing.oracle.summary import read_summary, summarize_history, write_summary
 from pushsum.testing.scenarios.connectivity import Connectivity
 from pushsum.testing.scenarios.definition import Scenario
@@ -19,35 +20,43 @@ TARGET = MODEL + np.mean(DELTAS, axis=0)
 
 
 def create_sample(time_s, peer, estimate, **fields):
-    counters = {"rounds_completed": 1, "bytes_sent": 100 * (peer + 1)}
+    counters = {"bytes_sent": 100 * (peer + 1)}
     fields = {"is_current": True, "rounds_since_mix": 0, "has_partner": True, "counters": counters} | fields
-    return history.Sampled(time_s=time_s, peer=peer, estimate=estimate, latencies_s={}, **fields)
+    return history.Sampled(time_s=time_s, peer=peer, estimate=estimate, **fields)
 
 
 def create_history(scenario, machine_index, machine_count, samples):
-    """Peers of weight 1 save one update each at 0.1 s, and hold the target at 10 s."""
-    peers = PEERS[machine_index::machine_count]
+    """Peers of weight 1 save one update each at 0.1 s, and estimate the target at 10 s."""
+    peers, bounds = PEERS[machine_index::machine_count], (0, 1000)
     yield history.RunStarted(
-        scenario=scenario, machine_index=machine_index, machine_count=machine_count, bounds=(0, 1000)
+        scenario=scenario, machine_index=machine_index, machine_count=machine_count, bounds=bounds, stripe_bounds=bounds
     )
-    disks = []
+    samples = [sample for sample in samples if sample.peer in peers]
+    yield from (history.Joined(peer=peer, weight=1, model=MODEL) for peer in peers)
+    yield from (sample for sample in samples if getattr(sample, "time_s", 1) < 0.1)
+    disks, entries = [], []
     for peer in peers:
         receipt = Receipt(f"{peer}-0", 1, 0, 1.0, "")
-        yield history.Joined(peer=peer, weight=1, model=MODEL)
         yield history.UpdateSent(peer=peer, update_id=receipt.update_id, delta=DELTAS[peer])
         yield history.UpdateAcknowledged(time_s=0.1, peer=peer, receipt=receipt)
-        # Unmixed mass cancels only over the whole swarm, and must not count as any machine's error.
-        holdings = history.Amount(mass=TARGET + 0.01 * (-1) ** peer * NOISE, weight_units=2**64)
-        disks.append(history.Disk(peer=peer, holdings=holdings, last_receipt=receipt, rollback_count=0))
-    yield from (sample for sample in samples if sample.peer in peers)
-    estimates = dict.fromkeys(peers, TARGET)
-    yield history.Inspected(time_s=10, purpose="final", disks=disks, groups=[list(peers)], estimates=estimates)
+        disks.append(history.Disk(peer=peer, join_id=peer, weight_units=2**64, last_receipt=receipt))
+        entries.append(LabelledSum(labels=encode_ranges((peer, 0, 2)), weight_units=2**64, mass=MODEL + DELTAS[peer]))
+    yield from (sample for sample in samples if getattr(sample, "time_s", 1) >= 0.1)
+    yield history.Inspected(
+        time_s=10,
+        purpose="final",
+        disks=disks,
+        groups=[list(peers)],
+        group_contents=[Contents(generation=0, stripes=[StripeContents(entries=entries, remainder=0 * MODEL)])],
+        stopped_contents=Contents(),
+        estimates=dict.fromkeys(peers, TARGET),
+    )
 
 
 @pytest.fixture
 def check_samples(tmp_path):
-    def check(samples, machine_count=1, mixing="groups", checks=(), **fields):
-        swarm = {"round_period_s": 1, "mixing": mixing}
+    def check(samples, machine_count=1, checks=(), **fields):
+        swarm = {"round_period_s": 1}
         scenario = Scenario(peer_count=len(PEERS), swarm=swarm, checks=dict(checks, audit=False), **fields)
         summaries = []
         for machine_index in range(machine_count):
@@ -62,9 +71,17 @@ def check_samples(tmp_path):
 
 @pytest.mark.parametrize(
     ("multiple", "noise_scale", "is_current", "is_kept"),
-    [(1, 0, True, True), (1, 100, True, True), (1.2, 0.1, True, False), (-3, 1, True, False), (40, 0, False, True)],
+    [
+        (1, 0, True, True),
+        (1, 100, True, True),
+        (1.05, 0.1, True, False),
+        (-0.05, 0.1, True, False),
+        (40, 0, False, True),
+    ],
 )
-def test_magnified_update_in_a_current_estimate_is_caught(check_samples, multiple, noise_scale, is_current, is_kept):
+def test_magnified_or_negative_update_in_a_current_estimate_is_caught(
+    check_samples, multiple, noise_scale, is_current, is_kept
+):
     estimate = MODEL + multiple * DELTAS[2] + 0.25 * DELTAS[0] + noise_scale * NOISE
     result = check_samples([create_sample(1, 0, estimate, is_current=is_current)])
     assert result.passed == result.promises_kept["same_model"] == is_kept
@@ -78,9 +95,10 @@ def test_current_estimate_of_an_isolated_peer_is_caught(check_samples, isolated_
     assert result.passed == result.promises_kept["current"] == is_kept
 
 
-def test_pairs_are_held_to_five_promises(check_samples):
-    result = check_samples([create_sample(1, 0, MODEL + 40 * DELTAS[0], isolated_s=100)], mixing="pairs")
-    assert result.passed and len(result.promises_kept) == 5
+@pytest.mark.parametrize(("multiple", "is_kept"), [(0.25, True), (0.26, False), (0.5, False)])
+def test_update_counts_at_most_its_share_of_the_weight_that_was_current_before_it(check_samples, multiple, is_kept):
+    samples = [create_sample(0, peer, MODEL) for peer in PEERS] + [create_sample(1, 0, MODEL + multiple * DELTAS[2])]
+    assert check_samples(samples).promises_kept["same_model"] == is_kept
 
 
 @pytest.mark.parametrize("machine_count", [1, 2])
@@ -143,7 +161,7 @@ def test_settled_swarm_must_keep_its_average(
 
 
 @pytest.mark.parametrize("machine_count", [1, 2])
-@pytest.mark.parametrize(("multiple", "is_kept"), [(1.19, True), (1.21, False)])
+@pytest.mark.parametrize(("multiple", "is_kept"), [(0.249, True), (0.253, False)])
 def test_update_on_any_machine_widens_the_stability_bound(check_samples, machine_count, multiple, is_kept):
     samples = [create_sample(time_s, peer, TARGET) for time_s in (5.5, 6.5) for peer in PEERS]
     samples += [

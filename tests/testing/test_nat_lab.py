@@ -12,7 +12,7 @@ from pushsum.cluster import Cluster
 from pushsum.network.addresses import parse_address
 from pushsum.testing.benchmark.config import BenchmarkConfig
 from pushsum.testing.benchmark.runner import run_benchmark
-from pushsum.testing.nat_lab.lab import LabUnavailableError, NatLab
+from pushsum.testing.nat_lab.lab import NatLab
 from pushsum.testing.nat_lab.presets import KINDS, PRESETS, list_kinds
 from tests.testing.nat_endpoint import RemoteEndpoint
 
@@ -21,15 +21,6 @@ RELAY_CONNECTION_ID = 1
 FAILURE_TIMEOUT_S = 0.3
 # Enough stripes for every reachable peer of a small swarm to own one.
 PARAMETER_COUNT = 200_000
-
-
-@pytest.fixture(scope="module")
-def require_lab():
-    try:
-        with NatLab(["home"]) as lab:
-            lab.prepare_peer(0)
-    except LabUnavailableError as error:
-        pytest.skip(str(error))
 
 
 @pytest.fixture
@@ -143,36 +134,29 @@ def wait_until(condition):
         time.sleep(0.1)
 
 
-def submit_and_wait(cluster, expected_value):
-    """Raise the running peers' average by 1, with an update on the last of them."""
+def submit_and_wait(cluster, peer_count, expected_value):
+    """Raise the average of all peers, destroyed ones included, by 1, with an update on the last running peer."""
     clients = [cluster.get_client(index) for index in cluster.get_running_indexes()]
-    clients[-1].submit_update({"w": np.full(PARAMETER_COUNT, float(len(clients)))}, update_id=str(expected_value))
+    clients[-1].submit_update({"w": np.full(PARAMETER_COUNT, float(peer_count))}, update_id=str(expected_value))
     wait_until(lambda: all(np.allclose(each.get_estimate().tensors["w"], expected_value, 0.005) for each in clients))
-
-
-def destroy_and_wait(cluster, index):
-    """Wait until no owner counts the peer, since its part of a later publish would be lost with it."""
-    cluster.destroy_peer(index)
-    clients = [cluster.get_client(each) for each in cluster.get_running_indexes()]
-    wait_until(lambda: all(each.get_status().group_size == len(clients) for each in clients))
 
 
 def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(open_cluster):
     _, cluster = open_cluster(["public", "home", "home_ipv6", "shared", "shared", "double"])
     wait_until(lambda: all(cluster.get_client(index).get_status().reachability == "punchable" for index in range(1, 6)))
-    submit_and_wait(cluster, 2)
-    destroy_and_wait(cluster, 0)
-    submit_and_wait(cluster, 3)
+    submit_and_wait(cluster, 6, 2)
+    cluster.destroy_peer(0)
+    submit_and_wait(cluster, 6, 3)
 
 
 def test_a_swarm_recovers_from_router_faults_and_the_loss_of_a_relay(open_cluster):
     lab, cluster = open_cluster(["public", "public", "home", "double", "symmetric"])
-    submit_and_wait(cluster, 2)
+    submit_and_wait(cluster, 5, 2)
     wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
     lab.expire_mappings(2)
     lab.change_address(3)
     lab.change_address(4)
-    submit_and_wait(cluster, 3)
+    submit_and_wait(cluster, 5, 3)
     wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
-    destroy_and_wait(cluster, max((0, 1), key=lambda index: cluster.get_client(index).get_status().relay_count))
-    submit_and_wait(cluster, 4)
+    cluster.destroy_peer(max((0, 1), key=lambda index: cluster.get_client(index).get_status().relay_count))
+    submit_and_wait(cluster, 5, 4)

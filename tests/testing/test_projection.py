@@ -1,3 +1,5 @@
+from itertools import pairwise
+
 import numpy as np
 import pytest
 
@@ -17,6 +19,15 @@ def test_projection_is_linear_and_preserves_norms():
     _, large, small = compute_norms(projection.project_tensors(first), projection.bounds)
     assert large == pytest.approx(np.linalg.norm(first["large"]), rel=0.15)
     assert small == pytest.approx(np.linalg.norm(first["small"]))
+
+
+def test_each_stripe_has_its_own_sums():
+    model = {"first": np.ones(50_000), "second": np.ones(50_000)}
+    projection = Projection(model, 256)
+    assert len(projection.stripe_bounds) == 4
+    model["first"][33_333:], model["second"][:16_666] = 0, 0
+    vector = projection.project_tensors(model)
+    assert [vector[start:stop].any() for start, stop in pairwise(projection.stripe_bounds)] == [True, False, True]
 
 
 @pytest.mark.parametrize("index", [0, 12_345, 30_099])

@@ -1,9 +1,11 @@
 import contextlib
 import itertools
+from functools import partial
 
 import pytest
 
 import pushsum
+from tests.training.fleet import Fleet
 
 
 @pytest.fixture
@@ -40,3 +42,19 @@ def process_group(monkeypatch):
     distributed.init_process_group("gloo", store=distributed.HashStore(), rank=0, world_size=1)
     yield
     distributed.destroy_process_group()
+
+
+@pytest.fixture(params=["auto", "pairs"])
+def mixing(request):
+    return request.param
+
+
+@pytest.fixture
+def create_fleet(monkeypatch, mixing):
+    return partial(Fleet, monkeypatch, mixing)
+
+
+@pytest.fixture
+def exact_steps(monkeypatch):
+    """Make peers round no step measurably, so that an estimate shows exactly what a trainer has submitted."""
+    monkeypatch.setattr("pushsum.accounts.grid._TRAINING_STEP_RATIO", 2.0**-24)

@@ -8,22 +8,24 @@ import random
 import sys
 
 import numpy as np
+import pytest
 
-from pushsum.testing.simulator.history import PromiseViolationError
+from pushsum.testing.simulator.violations import PromiseViolationError
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm
-from tests.training.night_search import MODEL_SIZE, STALENESS_LIMIT_ROUNDS
+from tests.training.fleet import MODEL_SIZE, STALENESS_LIMIT_ROUNDS
+from tests.training.step_checker import StepChecker
 
 SEED_NAMES, PHONE_NAMES = ["seed0", "seed1"], list("abcdef")
 DIRECTIONS = np.linalg.qr(np.random.default_rng(1).normal(size=(MODEL_SIZE, 3)))[0].T
-# A night's training has a length of about 10.
-TOLERANCE = 0.3
+# A night's training has a length of up to 10.
+TOLERANCE = 0.01
 
 
 class OutageSearch:
-    def __init__(self, mixing, seed):
+    def __init__(self, monkeypatch, mixing, seed):
+        self._checker = StepChecker(monkeypatch, mixing)
         settings = {"mixing": mixing, "stripe_count": 1, "staleness_limit_rounds": STALENESS_LIMIT_ROUNDS}
         self.swarm = create_swarm("", workload=FixedWorkload({"w": np.zeros(MODEL_SIZE)}), seed=seed, **settings)
-        self.events = []
         self._rng = random.Random(seed)
         self._phones = []
         self._newest = np.zeros(len(DIRECTIONS))
@@ -53,12 +55,9 @@ class OutageSearch:
             swarm.run_rounds(15)
         self._start_phones([name for name in PHONE_NAMES if name in swarm.devices and name not in self._phones])
         swarm.run_rounds(10)
-        self.record_event("end")
+        self._checker.check_estimate(swarm.devices["a"])
         error = max(map(self._compute_error, swarm.devices))
         assert error <= TOLERANCE, f"expected {self._newest.round(2)}, got {self._get_progress('a').round(2)}"
-
-    def record_event(self, description):
-        self.events.append(description)
 
     def _has_seeds(self):
         return self.swarm.devices["seed0"].node is not None
@@ -73,7 +72,6 @@ class OutageSearch:
         has_seeds = self._has_seeds()
         for device in map(self.swarm.devices.get, SEED_NAMES):
             (device.stop if has_seeds else device.start)()
-        self.record_event("stop seeds" if has_seeds else "start seeds")
 
     def _start_phones(self, names):
         swarm, rng = self.swarm, self._rng
@@ -83,21 +81,18 @@ class OutageSearch:
             else:
                 weight = rng.choice((300, 1000, 1000, 3000))
                 state = add_peer(swarm, name, 0.0, weight=weight, adopt=True).state
-                assert swarm.run_rounds(30, lambda state=state: not state.is_joining)
-            swarm.devices[name].call(lambda core, now: core.configure_rebase(now, is_enabled=True))
+                assert swarm.run_rounds(30, lambda state=state: state.replica.has_joined)
             self._phones.append(name)
             swarm.run_rounds(rng.choice((0, 0, 1, 5)))
         swarm.run_rounds(24)
-        self.record_event(f"start {names}")
 
     def _train_phones(self, direction):
         for _ in range(10):
             for name in self._phones:
                 self.swarm.submit_update(name, {"w": direction}, as_step=True)
             self.swarm.run_rounds(2)
-        self.swarm.run_rounds(6 if self.swarm.config.settings.mixing == "groups" else 14)
+        self.swarm.run_rounds(6 if self.swarm.config.settings.mixing == "auto" else 14)
         self._newest = self._get_progress(min(self._phones))
-        self.record_event("train")
 
     def _stop_phone(self, name, action):
         device = self.swarm.devices[name]
@@ -108,16 +103,16 @@ class OutageSearch:
             device.stop()
             self._phones.remove(name)
             self.swarm.run_rounds(self._rng.choice((0, 3)))
-        self.record_event(f"{action} {name}")
 
 
 def search_seeds(first_seed, seed_count):
     for seed in range(first_seed, first_seed + seed_count):
-        for mixing in ("groups", "pairs"):
-            try:
-                OutageSearch(mixing, seed).run_nights()
-            except (AssertionError, PromiseViolationError) as error:
-                print(f"seed {seed}, {mixing}: {error}", flush=True)
+        for mixing in ("auto", "pairs"):
+            with pytest.MonkeyPatch.context() as monkeypatch:
+                try:
+                    OutageSearch(monkeypatch, mixing, seed).run_nights()
+                except (AssertionError, PromiseViolationError) as error:
+                    print(f"seed {seed}, {mixing}: {error}", flush=True)
 
 
 if __name__ == "__main__":

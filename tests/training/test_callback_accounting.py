@@ -106,7 +106,7 @@ def test_steps_in_the_backward_pass_are_saved(create_callback, train_model, read
     assert read_saved_value() == pytest.approx(7)
 
 
-def test_a_schema_change_hands_the_weight_over(swarm, join_trainer, create_callback, train_model, tmp_path):
+def test_a_schema_change_closes_the_peer(swarm, join_trainer, create_callback, train_model):
     seed, model = join_trainer(CountingModel()), CountingModel()
     callback = create_callback(seeds=[seed.peer.address])
     generation = pushsum.sign_generation(swarm.directory, {"value": np.zeros(2, np.float32)})
@@ -121,4 +121,5 @@ def test_a_schema_change_hands_the_weight_over(swarm, join_trainer, create_callb
     model.register_forward_pre_hook(change_schema)
     with pytest.raises(pushsum.GenerationMismatchError), callback:
         train_model(model, callback, 1)
-    assert pushsum.read_holdings(tmp_path / "peer").weight == 0
+    with pytest.raises(pushsum.PeerUnavailableError):
+        callback.trainer.peer.get_status()

@@ -5,8 +5,7 @@ import pytest
 
 from pushsum import Trainer, TrainerSettings
 from pushsum.training import next_word
-from tests.protocol.support import assert_converges_to, create_swarm
-from tests.training.simulated_peer import Phone
+from tests.training.simulated_peer import Phone, assert_converges_to, create_swarm
 
 SETTINGS = TrainerSettings(steps_per_update=1, min_update_interval_rounds=0)
 

@@ -42,7 +42,7 @@ def test_a_request_of_a_crashed_trainer_is_not_saved_after_the_next_one_has_resu
 
 @pytest.mark.parametrize("order", [1, -1])
 def test_two_trainers_submit_the_same_deferred_progress_once(peer, order):
-    offline_peer, model = FaultyPeer(peer, is_current=False, phase="fenced"), create_model()
+    offline_peer, model = FaultyPeer(peer, is_current=False), create_model()
     settings = replace(UNPACED, mix_timeout_rounds=1e-6)
     first = Trainer(offline_peer, model, settings)
     take_steps(first, model, 3)
@@ -80,7 +80,7 @@ def test_suspend_saves_the_steps_that_the_budget_refuses(peer, is_throttle_known
     take_steps(trainer, model, 3)
     throttled_peer.status_overrides["is_throttled"] = is_throttle_known
     throttled_peer.submit_update, throttled_peer.suspend = partial(raise_error, BudgetError), lambda _: None
-    assert trainer.suspend()
+    assert not trainer.suspend()
     assert Trainer(peer, model).step_count == 3
     assert peer.get_estimate().tensors["w"] == pytest.approx(3)
 
@@ -181,8 +181,10 @@ def test_a_closed_trainer_and_its_peers_estimate_are_freed_without_a_garbage_col
                 return True
 
         assert fail_call(trainer)
-        references = [weakref.ref(trainer), weakref.ref(peer._driver._core.state.holding.estimate)]
-        assert trainer.suspend()
+        assert trainer.synchronize()
+        references = [weakref.ref(trainer), weakref.ref(peer._driver._core.state.replica.progress[0].merged.values)]
+        peer.suspend()
+        trainer.close()
         del trainer
         assert all(reference() is None for reference in references)
     finally:

@@ -81,16 +81,17 @@ def test_an_included_layer_reaches_a_peer_on_which_it_is_still_frozen(join_train
     initial_bias = modules[0][0].bias.numpy().copy()
     first = join_trainer(modules[0], include=["0"])
     second = join_trainer(modules[1], include=["0"], seed=first)
-    contributions = []
+    updates = []
     first = pushsum.TorchTrainer(
         first.peer,
         modules[0],
         include=["0"],
-        on_update=lambda delta, receipt: contributions.append(receipt.scale * delta["0.bias"]),
+        on_update=lambda *update: updates.append(update),
     )
     unfreeze_layer(modules[0])
     shift_parameters(modules[0], 1)
     assert first.synchronize()
+    contributions = [first.peer.get_receipt(receipt.update_id).scale * delta["0.bias"] for delta, receipt in updates]
     expected_bias = initial_bias + sum(contributions) / 2
     assert (expected_bias > initial_bias + 0.1).all()
     wait_until(lambda: np.allclose(second.peer.get_estimate().tensors["0.bias"], expected_bias, atol=2e-3))
@@ -127,9 +128,8 @@ def test_directories_that_were_made_without_constants_open_and_mix(tmp_path, swa
         tensors = {"1.weight": np.ones((1, 4), np.float32), "1.bias": np.full(1, 2 * index, np.float32)}
         arguments = {"data_directory": tmp_path / str(index), "credentials": swarm.enroll_device()}
         pushsum.Peer(**arguments, model=tensors, listen=None).close()
-        settings = pushsum.TrainerSettings(rebase=False)
         seed = trainers[0] if trainers else None
-        trainers.append(join_trainer(create_frozen_module(), seed=seed, settings=settings, **arguments))
+        trainers.append(join_trainer(create_frozen_module(), seed=seed, **arguments))
     wait_until(lambda: all(abs(each.peer.get_estimate().tensors["1.bias"][0] - 1) < 1e-3 for each in trainers))
 
 

@@ -5,11 +5,23 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from pushsum import GenerationMismatchError, Trainer, TrainerSettings, read_holdings, sign_generation, sign_settings
+from pushsum import (
+    GenerationMismatchError,
+    PeerUnavailableError,
+    Trainer,
+    TrainerSettings,
+    sign_generation,
+    sign_settings,
+)
 from tests.peer.support import wait_until
-from tests.protocol.support import assert_converges_to, create_swarm
-from tests.protocol.test_generations import MODEL_VALUE, POISON, publish_model, wait_for_generation
-from tests.training.simulated_peer import Phone
+from tests.training.simulated_peer import Phone, assert_converges_to, create_swarm
+
+MODEL_VALUE = 7.0
+POISON = 1e6
+
+
+def publish_model(swarm, name):
+    swarm.publish_generation(name, {"w": np.full(8, MODEL_VALUE)})
 
 
 @pytest.mark.parametrize("steps_per_update", [1, 3])
@@ -34,7 +46,7 @@ def test_deferred_progress_of_the_old_generation_is_not_resumed(monkeypatch):
     assert phone.trainer.counters["deferred_updates"]
     publish_model(swarm, "a")
     swarm.network.heal()
-    wait_for_generation(swarm, "abc")
+    assert swarm.run_rounds(30, lambda: swarm.devices["c"].state.replica.generation_number)
     assert (Phone(monkeypatch, swarm, "c").model["w"] == MODEL_VALUE).all()
     assert_converges_to(swarm, MODEL_VALUE)
 
@@ -55,11 +67,9 @@ def test_switch_between_the_last_status_and_the_submit_discards_the_step(swarm, 
 
 
 @pytest.mark.parametrize("uses_context_manager", [False, True])
-def test_trainer_with_the_old_schema_raises_and_hands_its_weight_over(
-    swarm, join_trainer, tmp_path, uses_context_manager
-):
+def test_trainer_with_the_old_schema_raises_and_still_stops(swarm, join_trainer, uses_context_manager):
     first = join_trainer({"w": np.ones(4)}, trainer_class=Trainer)
-    trainer = join_trainer({"w": np.zeros(4)}, trainer_class=Trainer, seed=first, data_directory=tmp_path / "old")
+    trainer = join_trainer({"w": np.zeros(4)}, trainer_class=Trainer, seed=first)
     first.peer.install_generation(sign_generation(swarm.directory, {"w": np.ones(5)}), allow_schema_change=True)
     wait_until(lambda: (status := trainer.peer.get_status()).generation and status.is_current)
     with pytest.raises(
@@ -70,8 +80,9 @@ def test_trainer_with_the_old_schema_raises_and_hands_its_weight_over(
     if uses_context_manager:
         trainer.__exit__(raised.type)
     else:
-        assert trainer.suspend()
-    assert read_holdings(tmp_path / "old").weight == 0
+        assert trainer.suspend(20)
+    with pytest.raises(PeerUnavailableError):
+        trainer.peer.get_status()
 
 
 def test_app_settings_follow_the_signed_table(swarm, join_trainer):
@@ -94,7 +105,7 @@ def test_switch_during_the_wait_for_a_publish_loads_the_new_model(swarm, join_tr
         peer.install_generation(sign_generation(swarm.directory, {"w": np.full(4, MODEL_VALUE)}))
         return wait_for_estimate(**options)
 
-    monkeypatch.setattr(peer, "get_status", lambda: replace(get_status(), settled_update_index=0, contact_count=1))
+    monkeypatch.setattr(peer, "get_status", lambda: replace(get_status(), mixed_update_index=0, contact_count=1))
     monkeypatch.setattr(peer, "wait_for_estimate", switch_and_wait)
     model["w"] += POISON
     trainer.synchronize()

@@ -2,17 +2,19 @@
 
 import pytest
 
-from tests.protocol.support import create_swarm, restart_peer
-from tests.training.simulated_peer import Phone
+from tests.protocol.support import restart_peer
+from tests.training.simulated_peer import Phone, create_swarm
 
 
-@pytest.fixture(params=["groups", "pairs"])
-def swarm(request):
-    return create_swarm("abc", mixing=request.param)
+@pytest.fixture
+def swarm(mixing):
+    return create_swarm("abc", mixing=mixing)
 
 
-def sum_submitted_steps(swarm):
-    return swarm.schema.split(sum(swarm.devices["a"].history.client.updates.values()))["w"]
+def read_trained_distance(swarm):
+    """Return how far the steps of the swarm's only trainer have moved another peer's estimate."""
+    swarm.run_rounds(10)
+    return swarm.devices["b"].get_estimate().tensors["w"] - 1
 
 
 @pytest.mark.parametrize("save_count", [1, 6])
@@ -24,7 +26,7 @@ def test_a_connected_trainer_submits_all_steps_after_an_interrupt(monkeypatch, s
         assert phone.trainer.synchronize()
     swarm.run_rounds(5)
     assert Phone(monkeypatch, swarm, "a").trainer.step_count == 5 * save_count
-    assert sum_submitted_steps(swarm) == pytest.approx(0.05 * save_count)
+    assert read_trained_distance(swarm) == pytest.approx(0.05 * save_count)
 
 
 def test_a_small_unpublished_update_does_not_replace_the_deferred_progress(monkeypatch, swarm):
@@ -35,7 +37,7 @@ def test_a_small_unpublished_update_does_not_replace_the_deferred_progress(monke
     swarm.network.heal()
     swarm.run_rounds(10)
     Phone(monkeypatch, swarm, "a")
-    assert sum_submitted_steps(swarm) == pytest.approx(1)
+    assert read_trained_distance(swarm) == pytest.approx(1)
 
 
 def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm):
@@ -48,4 +50,4 @@ def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm
     swarm.network.heal()
     swarm.run_rounds(10)
     assert Phone(monkeypatch, swarm, "a").trainer.counters["scaled_updates"] == 1
-    assert sum_submitted_steps(swarm) == pytest.approx(1)
+    assert read_trained_distance(swarm) == pytest.approx(1)

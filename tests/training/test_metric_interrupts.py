@@ -9,7 +9,7 @@ from tests.peer.support import TIMEOUT_S
 
 SETUP = """
 import os, signal, sys, threading, numpy, pushsum
-from pushsum.fleet.metrics_recorder import MetricRecorder
+from pushsum.metrics.recorder import MetricRecorder
 trainer = pushsum.Trainer.join("peer", {"w": numpy.ones(1)}, credentials=sys.argv[1], weight=1, listen=None)
 """
 PROGRAMS = {

@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from pushsum import Trainer
-from pushsum.fleet.metrics_window import WindowMass, hash_name
+from pushsum.metrics.results import MetricValue
+from pushsum.metrics.totals import build_window
 from tests.peer.support import wait_until
 
 
@@ -19,7 +20,7 @@ STOP_FUNCTIONS = {
     "exit": lambda trainer: trainer.__exit__(None),
     "error": exit_with_error,
     "close": Trainer.close,
-    "suspend": Trainer.suspend,
+    "suspend": lambda trainer: trainer.suspend(20),
     "close_peer": lambda trainer: trainer.peer.close(),
     "suspend_peer": lambda trainer: trainer.peer.suspend(),
     "leave": lambda trainer: trainer.peer.leave(),
@@ -28,24 +29,20 @@ STOP_FUNCTIONS = {
 
 @pytest.mark.parametrize("kind", STOP_FUNCTIONS)
 def test_a_stopping_peer_hands_the_last_value_to_its_neighbor(join_trainer, monkeypatch, kind):
-    received_values, add_share = [], WindowMass.add_share
+    def list_held_sums():
+        windows = list(seed.peer._driver._core.node.metrics.sums.values())
+        return [each.content for sums in windows for each in list(sums.values())]
 
-    def record_share(held, share, *arguments):
-        if value := share.values.get(hash_name("accuracy")):
-            received_values.append((value.mean, value.example_count))
-        add_share(held, share, *arguments)
-
-    monkeypatch.setattr(WindowMass, "add_share", record_share)
     monkeypatch.setattr("pushsum.training.metric_buffer._FLUSH_DELAY_ROUNDS", 1e6)
     # No window ends during the test.
-    monkeypatch.setattr("pushsum.fleet.metrics.MIN_WINDOW_ROUNDS", 10**8)
+    monkeypatch.setattr("pushsum.metrics.schedule.MIN_WINDOW_ROUNDS", 10**8)
     seed = join_trainer({"w": np.zeros(1)}, trainer_class=Trainer)
     trainer = join_trainer({"w": np.zeros(1)}, trainer_class=Trainer, seed=seed)
-    wait_until(lambda: trainer.peer.get_status().group_size == 2)
+    wait_until(lambda: trainer.peer.get_status().connection_count)
     trainer.record_metric("accuracy", 0.5, example_count=100)
     STOP_FUNCTIONS[kind](trainer)
-    wait_until(lambda: received_values)
-    assert received_values == [(0.5, 100)]
+    wait_until(list_held_sums)
+    assert build_window(list_held_sums(), 1).metrics == {"accuracy": MetricValue(0.5, 100)}
 
 
 def test_an_idle_trainer_sends_its_values(join_trainer, monkeypatch):

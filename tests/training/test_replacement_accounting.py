@@ -8,7 +8,7 @@ import pytest
 
 from tests.training.torch_support import nn, shift_parameters, torch
 
-pytestmark = pytest.mark.filterwarnings("ignore")
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("exact_steps")]
 
 SIZE = 10_000
 LOOKS_LIKE_TRAINING = pytest.mark.xfail(reason="W18", strict=True, raises=AssertionError)

@@ -1,4 +1,4 @@
-"""The steps and the weight of a trainer that resumes, is throttled or stops."""
+"""The steps of a trainer that resumes, is throttled or stops."""
 
 from dataclasses import replace
 
@@ -20,7 +20,7 @@ def test_an_interval_that_misses_a_burst_counts_beside_an_unpublished_update(joi
     patch_status(monkeypatch, trainer.peer, contact_count=1)
     for is_throttled in (False, True):
         with monkeypatch.context() as patch:
-            patch_status(patch, trainer.peer, settled_update_index=0, is_throttled=is_throttled)
+            patch_status(patch, trainer.peer, mixed_update_index=0, is_throttled=is_throttled)
             model["w"] += 1
             assert trainer.synchronize() != is_throttled
     assert trainer.synchronize()
@@ -48,14 +48,15 @@ def test_the_first_step_does_not_make_up_for_a_restored_checkpoint(join_trainer)
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx(1, abs=0.01)
 
 
-def test_the_block_suspends_if_its_last_synchronization_finds_another_schema(swarm, join_trainer, tmp_path):
+def test_the_block_closes_if_its_last_synchronization_finds_another_schema(swarm, join_trainer):
     host = join_trainer({"w": np.ones(4)}, trainer_class=pushsum.Trainer)
     trainer = join_trainer({"w": np.ones(4)}, trainer_class=pushsum.Trainer, seed=host)
     with pytest.raises(pushsum.GenerationMismatchError), trainer:
         generation = pushsum.sign_generation(swarm.directory, {"w": np.ones(5)})
         host.peer.install_generation(generation, allow_schema_change=True)
         wait_until(lambda: trainer.peer.get_status().generation == 1)
-    assert pushsum.read_holdings(tmp_path / "peer-1").weight == 0
+    with pytest.raises(pushsum.PeerUnavailableError):
+        trainer.peer.get_status()
 
 
 def test_suspend_waits_for_a_peer_that_is_about_to_reconnect(join_trainer, monkeypatch):

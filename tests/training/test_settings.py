@@ -13,7 +13,8 @@ from pushsum.training.settings import TrainerSettings
         {"max_step_ratio": 0.5},
         {"max_step_ratio": float("nan")},
         {"mix_timeout_rounds": float("inf")},
-        {"rebase": "no"},
+        {"overlap_threshold_rounds": "no"},
+        {"compress_steps": 0},
     ],
 )
 def test_invalid_settings_are_named(arguments):

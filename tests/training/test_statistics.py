@@ -6,8 +6,7 @@ import pytest
 import pushsum
 from pushsum.training.adapters import NumpyAdapter
 from pushsum.training.roles import TensorRole
-from tests.protocol.support import create_swarm
-from tests.training.simulated_peer import Phone
+from tests.training.simulated_peer import Phone, create_swarm
 
 
 @pytest.mark.parametrize(("name", "local_value"), [("running_mean", 0), ("running_mean", 2), ("batch_stats.center", 0)])

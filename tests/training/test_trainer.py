@@ -1,6 +1,7 @@
 """The trainer on real peers. `FaultyPeer` stands between the two where a test needs a fault at an exact point."""
 
 import dataclasses
+import json
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -159,6 +160,26 @@ def test_user_state_is_limited_by_its_utf8_size(lone_peer, text, count):
     assert Trainer(lone_peer, model).user_state == {"value": text * count}
 
 
+def test_a_checkpoint_of_release_0_4_resumes_with_its_deferred_progress(lone_peer):
+    header = {
+        "format": "pushsum-trainer-1",
+        "step_count": 15,
+        "user_state": {"epoch": 2},
+        "weight": 3.0,
+        "generation": 0,
+        "recent_steps": [[2.0, 1.0, 5.0]],
+        "deferral_id": "0123456789abcdef",
+        "deferral": {"base_round_index": 0, "interval_count": 3, "unpublished_norm": 0.0, "generation": 0},
+        "sizes": {"w": 4},
+    }
+    payload = bytes.fromhex("01000000000000e03f03000000040000009bbe0d0001010101")
+    lone_peer.save_checkpoint(json.dumps(header).encode() + b"\n" + payload)
+    trainer = Trainer(lone_peer, model := create_model())
+    assert (trainer.step_count, trainer.user_state, trainer.weight) == (15, {"epoch": 2}, 3.0)
+    assert model["w"] == pytest.approx([3, 6, 0, -1.5])
+    assert lone_peer.get_estimate().tensors["w"] == pytest.approx([3, 6, 0, -1.5])
+
+
 def test_a_foreign_checkpoint_is_refused(lone_peer):
     lone_peer.submit_update(create_model(), update_id="other", checkpoint=b"\xff")
     with pytest.raises(InvalidInputError, match="checkpoint"):
@@ -181,7 +202,7 @@ def test_steps_start_from_half_of_an_unpublished_update_and_do_not_pile_up_behin
             return dataclasses.replace(self.peer.get_estimate(), tensors=create_model())
 
     peer, model = (
-        UnpublishingPeer(lone_peer, contact_count=1, settled_update_index=0, rounds_since_mix=1),
+        UnpublishingPeer(lone_peer, contact_count=1, mixed_update_index=0, rounds_since_mix=1),
         create_model(),
     )
     trainer = Trainer(peer, model, dataclasses.replace(UNPACED, mix_timeout_rounds=0))
@@ -193,7 +214,7 @@ def test_steps_start_from_half_of_an_unpublished_update_and_do_not_pile_up_behin
     assert lone_peer.get_estimate().tensors["w"] == pytest.approx(5)
 
 
-def test_suspending_inside_the_with_block_hands_over_the_progress(tmp_path, swarm):
+def test_suspending_inside_the_with_block_leaves_the_progress_on_another_disk(tmp_path, swarm):
     arguments = {"weight": 1.0, "listen": LISTEN}
     model = create_model()
     with Peer(tmp_path / "a", credentials=swarm.enroll_device(), model=create_model(), **arguments) as successor:
@@ -202,8 +223,7 @@ def test_suspending_inside_the_with_block_hands_over_the_progress(tmp_path, swar
             model["w"] += 1
             assert trainer.synchronize()
             trainer.peer.suspend()
-        assert successor.get_status().weight == 2
-        assert successor.get_estimate().tensors["w"][0] > 0
+        assert successor.get_estimate().tensors["w"] == pytest.approx(1)
 
 
 def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):
@@ -220,7 +240,7 @@ def test_training_continues_when_the_only_partner_disappears(tmp_path, swarm):
     assert 19_995 <= resumed_model["w"][0] <= model["w"][0] <= 20_000
 
 
-def test_a_peer_back_from_a_long_absence_hardly_biases_the_average(tmp_path, swarm_factory):
+def test_a_peer_back_from_a_long_absence_copies_the_trained_model(tmp_path, swarm_factory):
     swarm = swarm_factory(round_period_s=0.25, staleness_limit_rounds=4)
     credentials = [swarm.enroll_device() for _ in range(3)]
 
@@ -231,31 +251,27 @@ def test_a_peer_back_from_a_long_absence_hardly_biases_the_average(tmp_path, swa
     with open_peer(0, []) as first, open_peer(1, [first.address]) as second:
         with open_peer(2, [first.address]) as absent:
             absent.wait_for_estimate()
-        wait_until(lambda: first.get_status().group_size == second.get_status().group_size == 2)
-        first.submit_update(create_model(3.0), update_id="progress")
+        first.submit_update(create_model(3.0), update_id="progress", as_step=True)
         resume_round = first.get_status().round_index + 32
         wait_until(lambda: first.get_status().round_index > resume_round)
-        swarm_value = second.get_estimate().tensors["w"][0]
-        updates = []
+        model, updates = create_model(), []
         with open_peer(2, [first.address]) as returned:
             settings = TrainerSettings(mix_timeout_rounds=1000)
-            Trainer(returned, create_model(), settings, on_update=lambda *update: updates.append(update))
-    # Without a rebase the target is 1. The stale peer may send a few limited shares first, and their bias remains.
-    [(delta, receipt)] = updates
-    target = 1 + receipt.scale * delta["w"][0] / 3
-    assert abs(swarm_value - target) < (swarm_value - 1) / 2
+            Trainer(returned, model, settings, on_update=lambda *update: updates.append(update))
+        assert model["w"] == pytest.approx(3) and second.get_estimate().tensors["w"] == pytest.approx(3)
+    assert not updates
 
 
 def test_peers_with_different_data_reach_the_weighted_optimum_and_their_receipts(tmp_path, swarm):
     weights, optima = [1.0, 2.0, 3.0], [-30.0, 0.0, 30.0]
-    contributions = [0.0] * 3
+    updates = [[], [], []]
+
+    def compute_contribution(index):
+        return sum(peers[index].get_receipt(receipt.update_id).scale * delta["w"] for delta, receipt in updates[index])
 
     def train_peer(index):
-        def add_contribution(delta, receipt):
-            contributions[index] += receipt.scale * delta["w"]
-
         model, settings = create_model(), TrainerSettings(steps_per_update=5, mix_timeout_rounds=1000)
-        with Trainer(peers[index], model, settings, on_update=add_contribution) as trainer:
+        with Trainer(peers[index], model, settings, on_update=lambda *update: updates[index].append(update)) as trainer:
             for _ in range(300):
                 # A trainer with fewer updates than the others would count for less than its weight.
                 barrier.wait(120)
@@ -267,9 +283,11 @@ def test_peers_with_different_data_reach_the_weighted_optimum_and_their_receipts
         for index, weight in enumerate(weights):
             arguments = {"model": create_model(), "weight": weight, "seeds": [peer.address for peer in peers]}
             peers.append(Peer(tmp_path / str(index), credentials=swarm.enroll_device(), listen=LISTEN, **arguments))
+        # A scale is relative to the weight that the peer averages over.
+        wait_until(lambda: all(min(peer.get_ledger_report().stripe_weights) == 6 * 2**64 for peer in peers))
         with ThreadPoolExecutor(3) as executor:
             list(executor.map(train_peer, range(3)))
-        target = np.average(contributions, axis=0, weights=weights)
+        target = np.average([*map(compute_contribution, range(3))], axis=0, weights=weights)
         wait_until(lambda: all(np.allclose(peer.get_estimate().tensors["w"], target, rtol=1e-3) for peer in peers))
     finally:
         for peer in peers:
@@ -285,3 +303,11 @@ def test_a_checkpoint_that_could_not_be_restored_is_not_saved(lone_peer, name, v
     with pytest.raises(InvalidInputError, match="step_count must be an int and user_state a dict"):
         trainer.synchronize()
     assert Trainer(lone_peer, create_model()).user_state == {}
+
+
+def test_join_passes_each_update_to_on_update(join_trainer):
+    deltas, model = [], create_model()
+    trainer = join_trainer(model, trainer_class=Trainer, on_update=lambda delta, _: deltas.append(delta["w"].tolist()))
+    model["w"] += 1
+    assert trainer.synchronize()
+    assert deltas == [[1] * 4]

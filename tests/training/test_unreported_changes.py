@@ -10,7 +10,7 @@ import tests.training.torch_support  # noqa: F401  It skips this module if torch
 from tests.training.test_initialization import Centering
 from tests.training.torch_support import nn, shift_parameters, torch
 
-pytestmark = pytest.mark.filterwarnings("ignore")
+pytestmark = [pytest.mark.filterwarnings("ignore"), pytest.mark.usefixtures("exact_steps")]
 
 SIZE = 10_000
 SETTINGS = pushsum.TrainerSettings(steps_per_update=1, min_update_interval_rounds=0)
@@ -139,7 +139,9 @@ def test_a_module_with_a_flag_can_be_scripted_and_traced(join_trainer):
         assert torch.jit.script(module)(inputs) == torch.jit.trace(module, inputs)(inputs) == module(inputs)
 
 
-@pytest.mark.parametrize("step_count", [pytest.param(0, marks=pytest.mark.xfail(reason="H80", strict=True)), 1])
+@pytest.mark.parametrize(
+    "step_count", [pytest.param(0, marks=pytest.mark.xfail(reason="H80", strict=True, raises=AssertionError)), 1]
+)
 def test_global_forward_hooks_end_with_the_first_step(join_trainer, step_count):
     module = nn.Linear(1, 1)
     module.zero_init = False

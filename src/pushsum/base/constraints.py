@@ -50,10 +50,6 @@ def check_range(name: str, value: float, minimum: float, maximum: float) -> None
         raise ProtocolError(f"{name} must be from {minimum:g} to {maximum:g}, got {value!r:.40}")
 
 
-def check_one_per_stripe(name: str, value: Sized, stripe_count: int) -> None:
-    check_range(f"the length of {name}", len(value), stripe_count, stripe_count)
-
-
 def _check_stripe_index(name: str, index: int, stripe_count: int) -> None:
     if not 0 <= index < stripe_count:
         check_range(name, index, 0, stripe_count - 1)
@@ -62,7 +58,6 @@ def _check_stripe_index(name: str, index: int, stripe_count: int) -> None:
 StripeIndex = Annotated[int, _check_stripe_index]
 # In seconds. The limit is 30,000 years, at which a float64 clock still resolves a millisecond.
 SwarmTime = Annotated[float, Range(-1e12, 1e12)]
-SwarmRound = Annotated[float, Range(-1e18, 1e18)]
 
 
 def compile_check(annotation: Any) -> Check:

@@ -11,7 +11,7 @@ def enable_subnormals() -> None:
     """Stop the calling thread, and those that it starts, from flushing subnormal numbers to zero.
 
     A thread inherits that mode from the application, as after `torch.set_flush_denormal(True)`. With it, a peer could
-    reproduce neither its owners' digests nor its own log.
+    reproduce neither other peers' sums nor its own log.
     """
     if sys.float_info.min / 2 == 0:
         library, symbol = ctypes.CDLL(None), _DEFAULT_ENVIRONMENT_SYMBOLS.get(sys.platform)

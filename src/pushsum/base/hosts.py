@@ -2,6 +2,7 @@
 
 import enum
 import ipaddress
+from functools import lru_cache
 
 from pushsum.errors import ProtocolError
 
@@ -46,6 +47,7 @@ def is_on_lan(address: str) -> bool:
     return get_scope(split_address(address)[0]) is Scope.LAN
 
 
+@lru_cache(maxsize=4096)
 def get_scope(host: str) -> Scope:
     """A host name counts as global."""
     if (ip_address := parse_host(host)) is None:

@@ -12,7 +12,7 @@ from typing import Any
 
 from pushsum.base.private_files import read_small_file
 from pushsum.errors import InvalidInputError
-from pushsum.settings import SwarmSettings
+from pushsum.settings import SwarmSettings, upgrade_setting_values
 
 MAX_FILE_SIZE_BYTES = 4 * 2**20
 # tomllib takes about 1 kB for each table, and memory that is quadratic in the number of parts of a dotted key.
@@ -23,12 +23,6 @@ _LONG_KEY_PATTERN = re.compile(rf"(?:\.[ \t]*+[\w-]++[ \t]*+){{{_MAX_KEY_PART_CO
 _STRING_OR_COMMENT_PATTERN = re.compile(
     r"""(["'])\1\1.*?(?:\1\1\1\1?\1?|\Z) | "[^"\n]*"? | '[^'\n]*'? | \#[^\n]*""", re.DOTALL | re.VERBOSE
 )
-# Release 0.1 wrote all of these, and rounded with this ratio, which was not yet a setting.
-_FIRST_RELEASE_KEYS = frozenset(
-    {"round_period_s", "staleness_limit_rounds", "departure_timeout_s", "agreement_tolerance"}
-    | {"budget_bytes_per_parameter", "share_encoding", "mixing", "group_size"}
-)
-_FIRST_RELEASE_STEP_RATIO = 1.2
 
 
 def read_toml(path: str | os.PathLike[str]) -> dict[str, Any]:
@@ -84,9 +78,8 @@ def check_keys(keys: Iterable[str], valid_keys: Collection[str]) -> None:
 def parse_settings(values: Mapping[str, Any], source: object) -> SwarmSettings:
     """Return the settings with `values` in place of the defaults. Errors start with `source`."""
     try:
+        values = upgrade_setting_values(values)
         check_keys(values, [field.name for field in fields(SwarmSettings)])
-        if values.keys() >= _FIRST_RELEASE_KEYS:
-            values = {"coarse_step_ratio": _FIRST_RELEASE_STEP_RATIO, **values}
         return SwarmSettings(**values)
     except InvalidInputError as error:
         raise InvalidInputError(f"{source}: {error}") from error

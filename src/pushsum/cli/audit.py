@@ -7,8 +7,8 @@ import click
 from pushsum.cli.options import PATH_TYPE, check_seed_options, credentials_option, seeds_option
 from pushsum.cli.output import convert_to_json, json_option, print_result
 from pushsum.identity.credentials import load_credentials
-from pushsum.ledger.audit import compute_audit
 from pushsum.network.audit_client import audit_swarm
+from pushsum.network.audit_reports import compute_audit
 from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S
 from pushsum.peer.config import check_timeout
 from pushsum.peer.holdings import read_swarm_reports

@@ -52,7 +52,7 @@ def command(
     """Train a next-word model on a local swarm while peers crash.
 
     Starts one process per peer, trains each on different text, kills and restarts a quarter of them twice, stops
-    training, and waits until every peer holds the average that the receipts define. Exits with code 1 if they do not.
+    training, and waits until every peer holds the same model. Exits with code 1 if they do not.
     """
     if report_path and not report_path.absolute().parent.is_dir():
         raise InvalidInputError(f"--report: the directory {report_path.parent} does not exist")
@@ -114,7 +114,7 @@ def _format_result(result: DemoResult) -> str:
         f"in {result.duration_s:.0f} s.\n"
         f"Held-out loss   {result.initial_loss:.3f} -> {result.final_loss:.3f} "
         f"(perplexity {math.exp(result.initial_loss):.1f} -> {math.exp(result.final_loss):.1f})\n"
-        f"Error           {result.error:.1e} for the worst peer against the receipts, "
+        f"Error           {result.error:.1e} for the worst peer from the swarm's mean, "
         f"{outcome} {result.convergence_rounds} rounds\n"
         f"Weight ledger   joined {result.joined_weight:.10g} = live {result.live_weight:.10g} "
         f"+ departed {result.departed_weight:.10g}, error {result.weight_error:g}"

@@ -9,7 +9,11 @@ import click
 from pushsum.cli.options import swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
 from pushsum.identity.authority import SETTINGS_FILE_NAME, create_swarm
-from pushsum.settings import SwarmSettings
+from pushsum.settings import FORMER_DEFAULT_MIXING, SwarmSettings
+
+
+def _normalize_choice(text: str) -> str:
+    return SwarmSettings().mixing if text == FORMER_DEFAULT_MIXING else text
 
 
 def _get_option_type(field: Field[Any]) -> Any:
@@ -30,7 +34,7 @@ _SETTING_OPTIONS: list[click.Parameter] = [
 ]
 
 
-@click.command(params=_SETTING_OPTIONS)
+@click.command(params=_SETTING_OPTIONS, context_settings={"token_normalize_func": _normalize_choice})
 @swarm_directory_argument
 @json_option
 def command(swarm_directory: Path, **values: Any) -> None:

@@ -15,8 +15,8 @@ from pushsum.cli.options import PATH_TYPE, check_peer_source, credentials_option
 from pushsum.cli.output import is_json_mode, json_option, print_result
 from pushsum.cli.watching import check_interval, watch_results
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.metrics_recorder import OMITTED_NAMES_WARNING
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, NO_WINDOW_NOTICE, SPLIT_WARNING, FleetMetrics
+from pushsum.metrics.recorder import OMITTED_NAMES_WARNING
+from pushsum.metrics.results import MAX_WINDOW_COUNT, NO_WINDOW_NOTICE, SPLIT_WARNING, FleetMetrics
 from pushsum.peer.client import Client
 from pushsum.peer.metrics import format_fleet_metrics
 

@@ -27,6 +27,13 @@ def check_seed_options(credentials_path: Path | None, seeds: Sequence[str]) -> N
         raise click.UsageError("--seed and --credentials must be used together")
 
 
+def require_seed_options(credentials_path: Path | None, seeds: Sequence[str]) -> Path:
+    """Return `credentials_path`, for a command that reads only a remote peer."""
+    if credentials_path is None or not seeds:
+        raise click.UsageError("pass --seed with --credentials")
+    return credentials_path
+
+
 def check_peer_source(socket_paths: Sequence[Path], credentials_path: Path | None, seeds: Sequence[str]) -> None:
     """Check the arguments of a command that reads either a local peer or a remote one."""
     check_seed_options(credentials_path, seeds)
@@ -44,6 +51,6 @@ def parse_assignments(assignments: Iterable[str]) -> dict[str, Any]:
         try:
             values[name] = json.loads(text)
         except ValueError:
-            # Choices such as `groups` need no quotes.
+            # Choices such as `pairs` need no quotes.
             values[name] = text
     return values

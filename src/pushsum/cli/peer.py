@@ -38,6 +38,7 @@ from pushsum.tensors.safetensors_io import read_safetensors
 @click.option("--advertise", metavar="HOST:PORT", help="The address that other peers dial, if it is not --listen.")
 @click.option("--dial-only", is_flag=True, help="Accept no unsolicited connections. Overrides --listen.")
 @click.option("--budget-network-bytes", type=float, help="The most that the peer sends, such as 200e6.")
+@click.option("--budget-download-bytes", type=float, help="The most that the peer receives.")
 @click.option("--budget-disk-bytes", type=float, help="The most that the peer writes to DATA_DIRECTORY.")
 @click.option("--budget-duration-s", type=float, help="The time over which those bytes are spread, across restarts.")
 @click.option("--socket", "socket_path", type=PATH_TYPE, help="The local API.  [default: DATA_DIRECTORY.sock]")
@@ -57,6 +58,7 @@ def command(
     bandwidth_bits_per_s: float | None,
     delay_s: float,
     budget_network_bytes: float | None,
+    budget_download_bytes: float | None,
     budget_disk_bytes: float | None,
     budget_duration_s: float | None,
     **arguments: Any,
@@ -71,10 +73,13 @@ def command(
     arguments["shaping"] = Shaping(slowdown, bandwidth_bits_per_s, delay_s)
     if budget_duration_s is not None:
         arguments["budget"] = Budget(
-            duration_s=budget_duration_s, network_bytes=budget_network_bytes, disk_bytes=budget_disk_bytes
+            duration_s=budget_duration_s,
+            network_bytes=budget_network_bytes,
+            download_bytes=budget_download_bytes,
+            disk_bytes=budget_disk_bytes,
         )
-    elif budget_network_bytes is not None or budget_disk_bytes is not None:
-        raise InvalidInputError("--budget-network-bytes and --budget-disk-bytes need --budget-duration-s")
+    elif (budget_network_bytes, budget_download_bytes, budget_disk_bytes) != (None, None, None):
+        raise InvalidInputError("the limits of a budget need --budget-duration-s")
     if dial_only:
         arguments["listen"] = None
     # A signal cancels the task, and that is a normal exit.
@@ -85,7 +90,7 @@ def command(
 async def _run_peer(
     arguments: dict[str, Any], model_path: Path | None, socket_path: Path, metrics_listen: str | None
 ) -> None:
-    _cancel_task_on_signals()
+    cancel_task_on_signals()
     # Everything that can be refused comes before the join, which cannot be undone.
     check_socket_path(socket_path)
     metrics_listener = await _open_metrics_listener(metrics_listen) if metrics_listen else None
@@ -107,7 +112,7 @@ async def _run_peer(
         )
 
 
-def _cancel_task_on_signals() -> None:
+def cancel_task_on_signals() -> None:
     task = asyncio.current_task()
 
     def cancel_task() -> None:

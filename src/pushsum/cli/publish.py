@@ -10,13 +10,14 @@ from pushsum.base.private_files import write_private_file
 from pushsum.cli.documents import deliver_document, number_option, socket_option
 from pushsum.cli.options import PATH_TYPE, swarm_directory_argument
 from pushsum.cli.output import json_option, print_result
+from pushsum.codec.generations import encode_generation_file, encode_model
 from pushsum.errors import InvalidInputError
 from pushsum.identity.authority import open_authority
-from pushsum.ledger.generations import encode_generation_file, encode_model
 from pushsum.peer.client import Client
 from pushsum.tensors.checkpoints import extract_model, match_names, read_checkpoint, read_ties
 from pushsum.tensors.safetensors_io import read_safetensors
 from pushsum.tensors.schema import format_names
+from pushsum.training.selection import matches_pattern
 
 
 @click.command()
@@ -36,6 +37,13 @@ from pushsum.tensors.schema import format_names
 @click.option(
     "--allow-schema-change", is_flag=True, help="Publish MODEL unconverted, even with other names, shapes or dtypes."
 )
+@click.option(
+    "--omit",
+    "omit_patterns",
+    metavar="PATTERN",
+    multiple=True,
+    help="Tensors of MODEL that the swarm does not average, such as frozen layers: a name, a submodule or a wildcard.",
+)
 @number_option
 @json_option
 def command(
@@ -45,6 +53,7 @@ def command(
     output_path: Path | None,
     schema_path: Path | None,
     allow_schema_change: bool,
+    omit_patterns: tuple[str, ...],
     number: int | None,
 ) -> None:
     """Sign MODEL, a safetensors file or a directory of them, as the swarm's next generation.
@@ -62,6 +71,10 @@ def command(
             model = extract_model(swarm_model, checkpoint, names)
         except InvalidInputError as error:
             raise InvalidInputError(f"{model_path}: {error}; pass --allow-schema-change if that is intended") from error
+    elif omit_patterns:
+        raise click.UsageError("--omit needs --socket or --schema-from, and no --allow-schema-change")
+    omitted_names = sorted(checkpoint.keys() - names.values())
+    _check_omitted_tensors(model_path, {name: checkpoint[name] for name in omitted_names}, omit_patterns)
     content, pieces = encode_model(model)
     with open_authority(swarm_directory) as authority:
         document = authority.sign_generation(content, number)
@@ -76,7 +89,6 @@ def command(
         "generation" + "?allow_schema_change=true" * allow_schema_change,
     )
     source_names = {name: source for name, source in names.items() if name != source}
-    omitted_names = sorted(checkpoint.keys() - names.values())
     lines = [f"Signed {model_path} as generation {document.number}{f' in {output_path}' * bool(output_path)}."]
     if source_names:
         lines.append(f"Renamed {format_names(f'{source} -> {name}' for name, source in source_names.items())}.")
@@ -91,6 +103,27 @@ def command(
     print_result(
         result | {"source_names": source_names, "omitted_names": omitted_names}, "\n".join([*lines, next_step])
     )
+
+
+def _check_omitted_tensors(model_path: Path, omitted: Tensors, omit_patterns: tuple[str, ...]) -> None:
+    """Raise InvalidInputError unless `omit_patterns` match every floating-point tensor in `omitted`.
+
+    A swarm's schema does not list its frozen tensors, so only the operator can tell them from an added layer.
+    """
+    for pattern in omit_patterns:
+        if pattern != "*" and not any(matches_pattern(name, pattern) for name in omitted):
+            raise InvalidInputError(
+                f"--omit {pattern!r} matches no tensor of {model_path} that the swarm does not average"
+            )
+    if unexpected_names := [
+        name
+        for name, values in omitted.items()
+        if values.dtype.kind not in "biu" and not any(matches_pattern(name, pattern) for pattern in omit_patterns)
+    ]:
+        raise InvalidInputError(
+            f"{model_path} has tensors that the swarm does not average: {format_names(unexpected_names)}; "
+            "pass --omit PATTERN if they are frozen, tied or personal, or --allow-schema-change to add them"
+        )
 
 
 def _read_swarm_model(schema_path: Path | None, socket_path: Path | None, allow_schema_change: bool) -> Tensors | None:

@@ -20,7 +20,7 @@ from pushsum.testing.simulator.fault_search import FAULT_NAMES, run_seed, run_se
 from pushsum.testing.workloads import WORKLOAD_NAMES
 
 _Function = TypeVar("_Function", bound=Callable[..., Any])
-_SEARCH_PARAMETERS = {"search_seed_count", "first_seed", "job_count", "fault_names", "is_traced"}
+_SEARCH_PARAMETERS = {"search_seed_count", "first_seed", "job_count", "fault_names", "mixing", "is_traced"}
 _MAX_LISTED_FAILURE_COUNT = 100
 _DEFAULTS = ConvergenceConfig(peer_count=2)
 
@@ -35,6 +35,7 @@ def _add_convergence_option(flag: str, name: str, description: str, **options: A
 @click.option("--seed", type=click.IntRange(0), help="Replay one seed of the search; with --peers, the run's seed.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes for the search.  [default: all cores]")
 @click.option("--fault", "fault_names", type=click.Choice(FAULT_NAMES), multiple=True, help="Inject only these.")
+@click.option("--mixing", type=click.Choice(("auto", "pairs")), default="auto", help="The mixing mode of the search.")
 @click.option("--trace", "is_traced", is_flag=True, help="With --seed: print every event on standard error.")
 @click.option("--peers", "peer_count", type=click.IntRange(1, 1_000_000), help="Measure convergence at this size.")
 @_add_convergence_option(
@@ -91,18 +92,19 @@ def _search_seeds(
     first_seed: int,
     job_count: int | None,
     fault_names: tuple[str, ...],
+    mixing: str,
     is_traced: bool,
 ) -> bool:
     fault_names = fault_names or FAULT_NAMES
     if seed is None:
         _refuse_options({"is_traced"}, "needs --seed")
         seeds = range(first_seed, first_seed + search_seed_count)
-        results = run_seeds(seeds, min(job_count or count_usable_cores(), len(seeds)), fault_names)
+        results = run_seeds(seeds, min(job_count or count_usable_cores(), len(seeds)), fault_names, mixing)
     else:
         _refuse_options({"search_seed_count", "first_seed"}, "cannot be combined with --seed")
         seeds = range(seed, seed + 1)
         with np.printoptions(threshold=4, edgeitems=1, precision=4):
-            results = iter([run_seed(seed, fault_names, _print_progress if is_traced else None)])
+            results = iter([run_seed(seed, fault_names, _print_progress if is_traced else None, mixing)])
     console = Console(stderr=True)
     counters: Counter[str] = Counter()
     failure_counts: Counter[str] = Counter()

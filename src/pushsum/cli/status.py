@@ -20,13 +20,12 @@ _LIVE_VIEW_WIDTH, _LIVE_VIEW_HEIGHT = 80, 24
 # These are constant, too wide for a column, or in the summary.
 _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("round_period_s", "staleness_limit_rounds", "parameter_count", "joined_weight", "last_refusal"),
-    *("address", "is_current", "is_stale", "rounds_since_mix", "is_waiting_for_weight"),
-    *("settled_update_index", "in_doubt_update_count", "is_withholding_mass", "wait_reason", "wait_remaining_s"),
-    "is_waiting_for_batch",
-    *("group_id", "group_size", "owned_stripe_count", "reachability", "relayed_connection_count"),
+    *("address", "is_current", "is_stale", "rounds_since_mix"),
+    *("settled_update_index", "is_waiting_for_batch", "trainer_count"),
+    *("member_count", "owned_stripe_count", "reachability", "relayed_connection_count"),
     *("generation", "pending_generation", "protocol_version", "incompatible_version", "incompatible_contact_count"),
     *("is_throttled", "is_budget_spent", "budget_remaining_s", "credentials_error"),
-    *("budget_remaining_network_bytes", "budget_remaining_disk_bytes", "unacknowledged_rebase_count"),
+    *("budget_remaining_network_bytes", "budget_remaining_download_bytes", "budget_remaining_disk_bytes"),
 }
 
 

@@ -16,7 +16,7 @@ from pushsum.tensors.safetensors_io import read_safetensors
 @click.argument("delta_path", metavar="DELTA", type=PATH_TYPE)
 @click.option("--update-id", required=True, help="A unique name. Repeating it applies the update only once.")
 @click.option("--base-round-index", type=int, help="The round_index of the export that DELTA was computed from.")
-@click.option("--generation", type=int, help="The generation of that export.")
+@click.option("--generation", type=int, help="The generation of that export. Required after any `pushsum publish`.")
 @click.option("--as-step", is_flag=True, help="Move the estimate by the weighted mean of all training peers' steps.")
 @json_option
 def command(

@@ -15,6 +15,6 @@ from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S
 @click.option("--timeout-s", default=DEFAULT_SUSPEND_TIMEOUT_S, help="After this, the peer keeps running.")
 @json_option
 def command(socket_path: Path, timeout_s: float) -> None:
-    """Make the peer on SOCKET hand its mass to other peers and exit. Its next start resumes."""
+    """Make the peer on SOCKET exit once its updates count on another disk. Its next start resumes."""
     Client(socket_path).suspend(timeout_s)
     print_result({"phase": "suspended"}, "The peer is suspended. `pushsum peer` on its data directory resumes it.")

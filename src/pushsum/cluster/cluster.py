@@ -24,9 +24,10 @@ from pushsum.cluster.namespaces import PeerNetwork
 from pushsum.cluster.partition import BlockedPeers, format_peer_name
 from pushsum.cluster.ports import PortAllocator
 from pushsum.cluster.swarm_directory import issue_credentials, open_swarm
+from pushsum.core.audit import JoinReport, compute_running_audit
 from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError, PushsumError
-from pushsum.ledger.audit import LedgerReport, compute_running_audit
 from pushsum.network.addresses import parse_address
+from pushsum.network.audit_reports import KnownJoins
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S, Shaping
 from pushsum.peer.client import Client
 from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig
@@ -41,7 +42,7 @@ _SEED_COUNT = 4
 # Seeds are the best of a sample, so that starting a peer does not cost more in a larger cluster.
 _SEED_CANDIDATE_COUNT = 64
 _PROBE_BATCH_SIZE = 1024
-# An audit during a leave can be provisional. Each further attempt reads every peer once more.
+# An audit is provisional if a disk becomes unreadable during it. Each further attempt reads every peer once more.
 _MAX_AUDIT_ATTEMPT_COUNT = 4
 
 
@@ -194,12 +195,12 @@ class Cluster:
                 self._send_partition(process)
 
     def suspend_peer(self, index: int, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
-        """Make the peer hand over its mass and stop. `restart_peer` resumes it."""
+        """Stop the peer once its updates count on another disk. `restart_peer` resumes it."""
         self.get_client(index).suspend(timeout_s)
         self.stop_peer(index)
 
     def leave_peer(self, index: int, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
-        """Make the peer hand over everything and stop permanently."""
+        """Make the peer leave the swarm permanently. Its contribution stays in the average."""
         self.get_client(index).leave(timeout_s)
         self.stop_peer(index)
 
@@ -228,7 +229,7 @@ class Cluster:
         self.partition(())
 
     def audit(self) -> AuditReport:
-        """Audit every data directory, running or not; destroyed peers are departed. Exchanges may continue."""
+        """Audit every data directory, running or not; peers that have left or were destroyed are departed."""
         with self._audit_lock:
             reports, unreadable = self._read_ledgers()
             for _ in range(_MAX_AUDIT_ATTEMPT_COUNT):
@@ -239,7 +240,7 @@ class Cluster:
                 reports = later_reports
         return dataclasses.replace(audit, unreachable=tuple(sorted(set(unreadable))))
 
-    def read_ledger_reports(self) -> dict[int, LedgerReport]:
+    def read_ledger_reports(self) -> dict[int, JoinReport]:
         """Return one audit pass, by index, for an audit that spans several clusters."""
         with self._audit_lock:
             return self._read_ledgers()[0]
@@ -417,10 +418,10 @@ class Cluster:
             with contextlib.suppress(PeerUnavailableError):
                 process.send_request(PeerHost.set_partition, _format_peer_names(self._isolated_indexes))
 
-    def _read_ledgers(self) -> tuple[dict[int, LedgerReport], list[str]]:
+    def _read_ledgers(self) -> tuple[dict[int, JoinReport], list[str]]:
         """Return the reports by index, and the data directories that are damaged."""
-        peers = self._list_peers()
-        answers = zip(peers, map_in_threads(ManagedPeer.request_ledger_report, peers), strict=True)
+        peers, known_joins = self._list_peers(), KnownJoins()
+        answers = zip(peers, map_in_threads(lambda peer: peer.request_ledger_report(known_joins), peers), strict=True)
         reports = {peer.index: report for peer, report in answers if report}
         unreadable = []
 

@@ -10,8 +10,9 @@ import xxhash
 
 from pushsum.cluster.host import PeerHost
 from pushsum.cluster.launcher import HostProcess
+from pushsum.core.audit import JoinReport, omit_known_joins
 from pushsum.errors import PeerStateError, PushsumError
-from pushsum.ledger.audit import LedgerReport
+from pushsum.network.audit_reports import KnownJoins
 from pushsum.network.shaping import Shaping
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.holdings import read_ledger_report
@@ -38,7 +39,7 @@ class ManagedPeer:
     # Serializes starts, signals and destruction.
     lock: threading.RLock = field(default_factory=threading.RLock)
     # The last report that was read from the disk, and the hash of the state file that it came from.
-    _cached_report: tuple[bytes, LedgerReport] | None = field(default=None, init=False)
+    _cached_report: tuple[bytes, JoinReport] | None = field(default=None, init=False)
 
     def has_disk(self) -> bool:
         return any((self.data_directory / name).exists() for name in (STATE_NAME, MARKER_NAME))
@@ -55,22 +56,23 @@ class ManagedPeer:
             raise PeerStateError(f"peer {self.index} is not running")
         return process
 
-    def request_ledger_report(self) -> LedgerReport | None:
+    def request_ledger_report(self, known_joins: KnownJoins) -> JoinReport | None:
         """Return the report of the running peer, or None if it is stopped, stopping or paused."""
         process = self.process
         if process is not None and not process.is_paused():
             with contextlib.suppress(PushsumError):
-                report: LedgerReport = process.send_request(PeerHost.run_probe, self.index, _get_ledger_report)
-                return report
+                digests = known_joins.list_digests()
+                report = process.send_request(PeerHost.run_probe, self.index, _get_ledger_report, digests)
+                return known_joins.complete_report(report)
         return None
 
-    def read_ledger_report(self) -> LedgerReport | None:
+    def read_ledger_report(self) -> JoinReport | None:
         """Ask the peer if it can answer, or else read its disk. Return None if it has never saved a join."""
         while True:
             # Read first: a start that ends after a failed read below must lead to another attempt.
             was_starting, process = self.is_starting, self.process
             try:
-                return self.request_ledger_report() or self._read_disk_report()
+                return self.request_ledger_report(KnownJoins()) or self._read_disk_report()
             except PushsumError:
                 if not was_starting and not self.is_starting and self.process is process:
                     if self.has_disk():
@@ -78,7 +80,7 @@ class ManagedPeer:
                     return None
             time.sleep(_START_POLL_PERIOD_S)
 
-    def _read_disk_report(self) -> LedgerReport:
+    def _read_disk_report(self) -> JoinReport:
         """Replay the log unless it is unchanged. Sizes and timestamps would miss a write into preallocated space."""
         digest = self._hash_state_file()
         if self._cached_report is not None and self._cached_report[0] == digest:
@@ -99,5 +101,5 @@ class ManagedPeer:
         return None
 
 
-async def _get_ledger_report(driver: PeerDriver, index: int) -> LedgerReport:
-    return await driver.get_ledger_report()
+async def _get_ledger_report(driver: PeerDriver, index: int, known_digests: tuple[int, ...]) -> JoinReport:
+    return omit_known_joins(await driver.get_ledger_report(), known_digests)

@@ -7,6 +7,8 @@ the rounding loss of a prefix code. A quotient that does not fit is stored separ
 
 import struct
 import zlib
+from functools import lru_cache
+from itertools import pairwise
 
 import numpy as np
 
@@ -15,12 +17,26 @@ from pushsum.codec.packing import MAX_RADIX, Reader, compress_bytes, pack_digits
 from pushsum.errors import ProtocolError
 
 MAX_INTEGER = 2**29
+BLOCK_SIZE = 256
+# Smaller frames fit the cache better, but NumPy's cost for each call outweighs that.
+MAX_FRAME_SIZE = 1 << 18
 _DIVISOR = struct.Struct("<I")
 _BIAS = 7
 _ESCAPE = 15
 _SAMPLE_COUNT = 512
 # The divisor brings the 90th percentile of the magnitudes down to this quotient.
 _TYPICAL_QUOTIENT = 4
+
+
+def count_blocks(size: int) -> int:
+    return -(-size // BLOCK_SIZE)
+
+
+@lru_cache(maxsize=128)
+def split_frames(size: int) -> list[tuple[int, int]]:
+    """Return the (start, end) of cache-sized frames of nearly equal length. They start at multiples of BLOCK_SIZE."""
+    frame_count, block_count = -(-size // MAX_FRAME_SIZE), count_blocks(size)
+    return list(pairwise([*(block_count * index // frame_count * BLOCK_SIZE for index in range(frame_count)), size]))
 
 
 def encode_integers(indexes: Array) -> list[bytes]:

@@ -124,3 +124,38 @@ def _plan_levels(count: int, radix: int) -> tuple[list[tuple[int, Any, int]], in
         size += count * byte_count
     word_size = 1 if radix <= 256 else 2
     return levels, count, f"<u{word_size}", size + count * word_size
+
+
+def compute_residues_size(count: int, bit_count: int) -> int:
+    """Return the number of bytes that `pack_residues` produces for `count` residues."""
+    return bit_count // 8 * count + bit_count % 8 * -(-count // 8)
+
+
+def _list_field_widths(bit_count: int) -> list[int]:
+    """Return the bit widths of the planes into which residues are split, from the least significant."""
+    return [width for width in (32, 16, 8) if bit_count & width] + [1] * (bit_count % 8)
+
+
+def pack_residues(residues: Array, bit_count: int) -> list[bytes]:
+    """Pack the low `bit_count` bits of each integer in `residues`."""
+    parts = []
+    for width in _list_field_widths(bit_count):
+        if width == 1:
+            residues = residues.astype(np.uint8, copy=False)
+        parts.append((np.packbits(residues & 1) if width == 1 else residues.astype(f"<u{width // 8}")).tobytes())
+        residues = residues >> residues.dtype.type(width)
+    return parts
+
+
+def unpack_residues(reader: Reader, count: int, bit_count: int) -> Array:
+    """Invert `pack_residues`, into the narrowest unsigned type that has `bit_count` bits."""
+    planes = [reader.read_array(f"<u{width // 8}", count) for width in _list_field_widths(bit_count) if width > 1]
+    high_bits = np.zeros(count, np.uint8)
+    for plane in reversed([reader.read_array("u1", -(-count // 8)) for _ in range(bit_count % 8)]):
+        high_bits += high_bits
+        high_bits += np.unpackbits(plane, count=count)
+    residues: Array = high_bits.astype(np.min_scalar_type((1 << bit_count) - 1), copy=False)
+    for plane in reversed(planes):
+        residues <<= residues.dtype.type(8 * plane.itemsize)
+        residues |= plane
+    return residues

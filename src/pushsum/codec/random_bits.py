@@ -13,9 +13,9 @@ def generate_random_words(label: str, count: int) -> Array:
     return np.frombuffer(hashlib.shake_128(label.encode()).digest(2 * count), "<u2")
 
 
-def draw_secret_words(rng: random.Random, count: int) -> Array:
-    """Return `count` read-only uniform int16 values, expanded from 128 new bits of `rng`.
+def draw_secret_bytes(rng: random.Random, count: int) -> Array:
+    """Return `count` read-only uniform int8 values, expanded from 128 new bits of `rng`.
 
     Unlike those of NumPy's generators, some of the values reveal nothing about the others.
     """
-    return np.frombuffer(hashlib.shake_128(rng.randbytes(16)).digest(2 * count), "<i2")
+    return np.frombuffer(hashlib.shake_128(rng.randbytes(16)).digest(count), np.int8)

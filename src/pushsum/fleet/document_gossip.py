@@ -9,7 +9,7 @@ The core neither verifies nor stores a document. The driver takes each delivery,
 
 from collections.abc import Iterable
 
-from pushsum.base.documents import DocumentKind, SignedDocument
+from pushsum.base.documents import DocumentKind, SignedDocument, compute_name_serial_number
 from pushsum.errors import ProtocolError
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.connections import Connections
@@ -40,9 +40,13 @@ class DocumentGossip:
         known_keys = set(map(_get_key, self._installed))
         if new_documents := [each for each in installed if _get_key(each) not in known_keys]:
             self._installed = installed
-            for connection in self._connections:
+            for connection in self._connections.list_all():
                 self._send_inventory(connection, needs_reply=self._has_other_documents(connection))
         return new_documents
+
+    def is_name_revoked(self, device_name: str) -> bool:
+        serial_number = compute_name_serial_number(device_name)
+        return any(serial_number in each.serial_numbers for each in self._installed)
 
     def handle_connected(self, connection: Connection) -> None:
         """Send the inventory on the new `connection`, unless it is empty."""
@@ -54,7 +58,7 @@ class DocumentGossip:
         self._remote_inventories = {
             key: each for key, each in self._remote_inventories.items() if self._connections.get(key)
         }
-        for connection in filter(self._has_other_documents, self._connections):
+        for connection in filter(self._has_other_documents, self._connections.list_all()):
             self._send_inventory(connection, needs_reply=True)
 
     def handle_inventory(self, connection: Connection, inventory: DocumentInventory) -> None:
@@ -90,7 +94,7 @@ class DocumentGossip:
     def _find_missing_document(self, kind: DocumentKind, inventory: DocumentInventory) -> SignedDocument | None:
         """Return a document of `kind` that the sender of `inventory` lacks. If its number is higher, return None."""
         number, own_number = inventory.numbers[kind], self._get_number(kind)
-        if number > own_number or (number == own_number and not inventory.digests):
+        if number > own_number:
             return None
         documents = (each for each in self._installed if each.kind is kind)
         return next((each for each in documents if number < own_number or each.digest not in inventory.digests), None)

@@ -9,7 +9,7 @@ from typing import Any
 from pushsum.base.documents import SignedDocument
 from pushsum.base.toml_files import parse_settings
 from pushsum.errors import CredentialsError, InvalidInputError
-from pushsum.settings import SwarmSettings
+from pushsum.settings import SwarmSettings, decode_setting_values
 
 APP_TABLE_NAME = "app"
 MAX_APP_TABLE_SIZE_BYTES = 64 * 1024
@@ -60,8 +60,6 @@ def decode_settings(document: SignedDocument) -> SignedSettings:
     """Swarm settings that only a later version of pushsum knows are ignored, since a fleet upgrades gradually."""
     try:
         content = json.loads(document.content)
-        names = {each.name for each in dataclasses.fields(SwarmSettings)}
-        swarm = SwarmSettings(**{name: value for name, value in content["swarm"].items() if name in names})
-        return SignedSettings(document.number, swarm, dict(content["app"]))
+        return SignedSettings(document.number, decode_setting_values(content["swarm"]), dict(content["app"]))
     except (AttributeError, KeyError, TypeError, ValueError, RecursionError) as error:
         raise CredentialsError(f"settings version {document.number} is invalid: {error!r:.300}") from error

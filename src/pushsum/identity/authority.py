@@ -36,6 +36,7 @@ from pushsum.base.documents import (
 )
 from pushsum.base.private_files import create_private_directory, read_small_file, write_private_file
 from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, format_settings, read_toml
+from pushsum.codec.generations import encode_generation_file, encode_model
 from pushsum.errors import CredentialsError, InvalidInputError, PushsumError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings, encode_settings, parse_settings_file
 from pushsum.identity.certificate_requests import (
@@ -53,7 +54,6 @@ from pushsum.identity.credentials import (
     format_credentials,
     read_credentials,
 )
-from pushsum.ledger.generations import encode_generation_file, encode_model
 from pushsum.settings import SwarmSettings
 
 SETTINGS_FILE_NAME = "swarm.toml"
@@ -260,8 +260,7 @@ class Authority:
             path = self._directory / OTHER_LIST_PATTERN.replace("*", str(previous.number))
             write_private_file(path, [previous.data], overwrite=True)
             _logger.warning(
-                "the revocation list is full and continues in a new one, so peers need %s too; "
-                "peers of release 0.3 keep only the newest list, and admit the devices of the full one again",
+                "the revocation list is full and continues in a new one, so peers need %s too",
                 path,
             )
         self.revocation_list = self._issue_document(kind, None, b"", entries)
@@ -281,6 +280,9 @@ class Authority:
         """Return a new generation, also for the model of the previous one, which rolls back to it again."""
         return self._issue_document(DocumentKind.GENERATION, number, content)
 
+    def _has_devices(self) -> bool:
+        return any((self._directory / _DEVICES_DIRECTORY_NAME).iterdir())
+
     def _read_settings_file(self) -> SignedSettings:
         path = self._directory / SETTINGS_FILE_NAME
         return parse_settings_file(read_toml(path), path)
@@ -288,7 +290,7 @@ class Authority:
     def _select_settings(self) -> SignedDocument:
         """Return the settings for new credentials. Once devices exist, an edit may be a draft and is not signed."""
         signed = self._find_document(DocumentKind.SETTINGS)
-        if signed is None or not any((self._directory / _DEVICES_DIRECTORY_NAME).iterdir()):
+        if signed is None or not self._has_devices():
             return self.sign_settings()
         if replace(self._read_settings_file(), version=signed.number) != decode_settings(signed):
             _logger.warning(

@@ -16,10 +16,10 @@ from pushsum.base.documents import (
     parse_document,
 )
 from pushsum.base.private_files import read_small_file, write_private_file
+from pushsum.codec.generations import decode_generation
 from pushsum.errors import CredentialsError, InvalidInputError, StorageError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.identity.credentials import Credentials, Identity, check_validity_period
-from pushsum.ledger.generations import decode_generation
 
 _EARLIER_GENERATION_PATTERN = "generation-*.signed"
 # If the newest generation's model is lost, a peer that is behind needs the document of the one that the swarm is in.

@@ -1,8 +1,7 @@
 """The weight audit of a running swarm, over the network.
 
 An auditor needs any enrolled credentials. It finds peers through the contacts in their reports, and reaches those
-behind NAT through their neighbors. It reads each one twice,
-because the weight that moves while it reads can only be bounded by a second pass.
+behind NAT through their neighbors. It reads each one twice, to tell which peers stopped or left during the audit.
 """
 
 import asyncio
@@ -12,10 +11,12 @@ from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
+from pushsum.base.contacts import ContactReport
+from pushsum.core.audit import JoinReport, compute_running_audit
 from pushsum.errors import PeerUnavailableError
 from pushsum.identity.credentials import Credentials
-from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, ContactReport, LedgerReport, compute_running_audit
 from pushsum.network.addresses import parse_address
+from pushsum.network.audit_reports import KnownJoins, decode_report
 from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, RequestClient, run_requests
 from pushsum.results import AuditReport
 from pushsum.serialization import DecodeError
@@ -32,7 +33,7 @@ def audit_swarm(
     credentials: Credentials,
     seeds: Sequence[str],
     *,
-    stopped_reports: Sequence[LedgerReport] = (),
+    stopped_reports: Sequence[JoinReport] = (),
     timeout_s: float = DEFAULT_REQUEST_TIMEOUT_S,
 ) -> AuditReport:
     """Audit every peer that can be reached from `seeds`, waiting up to `timeout_s` for each.
@@ -46,13 +47,16 @@ def audit_swarm(
 
 
 async def _audit_swarm(
-    client: RequestClient, seeds: Sequence[str], stopped_reports: Sequence[LedgerReport]
+    client: RequestClient, seeds: Sequence[str], stopped_reports: Sequence[JoinReport]
 ) -> AuditReport:
     reader = _ReportReader(client)
-    first_pass = await reader.discover_reports(seeds)
+    discovered = await reader.discover_reports(seeds)
+    first_pass = {route: report for route, report in discovered.items() if not report.is_seed}
+    if not first_pass:
+        reader.failures |= {address: "it is a dedicated seed, and no peer is connected" for address, _ in discovered}
     routes = _choose_distinct_routes(first_pass)
     second_pass = await reader.read_reports(routes)
-    # A peer that restarted during the first pass looked like two clones there.
+    # A peer that restarted during the first pass may have had two ids there.
     duplicates = second_pass.keys() - _choose_distinct_routes(second_pass)
     reports = {route: first_pass[route] for route in routes if route not in duplicates}
     # Another peer may have taken over an address between the passes.
@@ -65,7 +69,7 @@ async def _audit_swarm(
         failures = "; ".join(f"{address}: {reason}" for address, reason in reader.failures.items())
         raise PeerUnavailableError(f"no peer answered the audit: {failures or 'no seed was given'}")
     answered_ids = {report.peer_id for report in first_pass.values()}
-    stopped: dict[object, LedgerReport] = {
+    stopped: dict[object, JoinReport] = {
         index: report for index, report in enumerate(stopped_reports) if report.peer_id not in answered_ids
     }
     audit = compute_running_audit(stopped | reports, stopped | stable)
@@ -80,19 +84,19 @@ async def _audit_swarm(
     )
 
 
-def _choose_distinct_routes(reports: dict[_Route, LedgerReport]) -> list[_Route]:
-    """One peer may answer on several routes. Clones share a peer id but not an incarnation, so both are kept."""
-    return list({(report.peer_id, report.incarnations): route for route, report in reports.items()}.values())
+def _choose_distinct_routes(reports: dict[_Route, JoinReport]) -> list[_Route]:
+    """One peer may answer on several routes. A clone has its own `peer_id`, and is kept."""
+    return list({report.peer_id: route for route, report in reports.items()}.values())
 
 
-def _find_absent_contacts(reports: dict[_Route, LedgerReport], audited_ids: set[str]) -> list[ContactReport]:
+def _find_absent_contacts(reports: dict[_Route, JoinReport], audited_ids: set[str]) -> list[ContactReport]:
     """Return the most recent record of each known peer that is not part of the audit and has not left."""
     contacts = [contact for report in reports.values() for contact in report.contacts]
     contacts += [
         ContactReport(report.peer_id, None if hops else address, 0.0) for (address, hops), report in reports.items()
     ]
     contacts.sort(key=lambda contact: -contact.silence_s)
-    # Only a leaver's successor knows that it has left; everyone else still lists it.
+    # A peer that has yet to learn of a leave still lists the leaver.
     excluded_ids = audited_ids | {contact.peer_id for contact in contacts if contact.has_left}
     return list({contact.peer_id: contact for contact in contacts if contact.peer_id not in excluded_ids}.values())
 
@@ -104,11 +108,12 @@ class _ReportReader:
         # Why each address did not answer.
         self.failures: dict[str, str] = {}
         self._client = client
+        self._known_joins = KnownJoins()
         self._slots = asyncio.Semaphore(_MAX_CONCURRENT_REQUEST_COUNT)
 
-    async def discover_reports(self, seeds: Sequence[str]) -> dict[_Route, LedgerReport]:
+    async def discover_reports(self, seeds: Sequence[str]) -> dict[_Route, JoinReport]:
         """Read every public peer, and then the others, each through a random neighbor that has been read."""
-        reports: dict[_Route, LedgerReport] = {}
+        reports: dict[_Route, JoinReport] = {}
         tried: set[_Route] = set()
         routes: list[_Route] = [(seed, ()) for seed in dict.fromkeys(seeds)]
         while routes and len(tried) < _MAX_PEER_COUNT:
@@ -132,14 +137,15 @@ class _ReportReader:
             routes = list(direct - tried or indirect.values())
         return reports
 
-    async def read_reports(self, routes: Iterable[_Route]) -> dict[_Route, LedgerReport]:
-        reports: dict[_Route, LedgerReport] = {}
+    async def read_reports(self, routes: Iterable[_Route]) -> dict[_Route, JoinReport]:
+        reports: dict[_Route, JoinReport] = {}
 
         async def read_report(address: str, hops: tuple[int, ...]) -> None:
             try:
                 async with self._slots:
-                    reply = await self._client.fetch_reply(address, AuditRequest(hops), AuditReply)
-                reports[address, hops] = LEDGER_REPORT_SERIALIZER.decode(reply.report)
+                    request = AuditRequest(hops, known_digests=self._known_joins.list_digests())
+                    reply = await self._client.fetch_reply(address, request, AuditReply)
+                reports[address, hops] = self._known_joins.complete_report(decode_report(reply.report))
             except (PeerUnavailableError, DecodeError) as error:
                 if not hops:
                     self.failures[address] = str(error)

@@ -346,7 +346,9 @@ class TlsConnection:
         elif not self._is_closing:
             self._is_reported = True
             self._link.emit_event(
-                Connected(self.connection_id, self._remote_host, self._remote_port, self._local_address)
+                Connected(
+                    self.connection_id, self._remote_host, self._remote_port, self._local_address, self.remote_name
+                )
             )
             self._expiry_time = min(self._link.identity.expires_at, self._remote_identity.expires_at).timestamp()
             self._watch_expiry()

@@ -16,6 +16,8 @@ class Connected:
     remote_port: int
     # "host:port" of this end's socket. For a tunnel, that is its carrier's.
     local_address: str
+    # The device name in the remote certificate. "" in the simulator, which has no certificates.
+    remote_name: str = ""
 
 
 @dataclass(frozen=True, slots=True)

@@ -79,7 +79,7 @@ class Link:
         self.blocked_names: Container[str] = frozenset()
         self.documents = documents
         self.counters = {"bytes_sent": 0, "bytes_received": 0, "handshakes": 0, "relay_bytes_sent": 0}
-        self.max_bytes_sent = math.inf
+        self.max_bytes_sent = self.max_bytes_received = math.inf
         self._events: list[NetworkEvent] = []
         self._on_event = on_event
         self.direct_budget = FrameBudget(self.buffer_limit_bytes, self.loop)

@@ -156,8 +156,10 @@ class Pipe:
                 self._link.loop.remove_reader(self._descriptor)
 
     def _receive_piece(self) -> None:
+        link = self._link
+        max_count = int(min(len(link.receive_buffer), link.max_bytes_received - link.counters["bytes_received"]))
         try:
-            byte_count = self._socket.recv_into(self._link.receive_buffer)
+            byte_count = self._socket.recv_into(link.receive_buffer[:max_count]) if max_count > 0 else 0
         except BlockingIOError:
             return
         except OSError as error:

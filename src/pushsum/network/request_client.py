@@ -2,13 +2,14 @@
 
 import asyncio
 import concurrent.futures
+import functools
 import itertools
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from pushsum.base import tuning
 from pushsum.base.documents import DocumentKind, parse_document
-from pushsum.errors import InvalidInputError, PeerUnavailableError, StorageError
+from pushsum.errors import InvalidInputError, PeerStateError, PeerUnavailableError, StorageError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.identity.credentials import Credentials
 from pushsum.identity.document_store import DocumentStore
@@ -23,8 +24,10 @@ from pushsum.wire.messages import (
     DocumentDelivery,
     DocumentInventory,
     ExportRequest,
+    Introduction,
     Message,
     Progress,
+    Referrals,
 )
 
 T = TypeVar("T")
@@ -54,10 +57,20 @@ class RequestClient:
         return (self._conflicting_settings or self._documents.get_settings()).swarm
 
     async def fetch_reply(self, address: str, request: Message, reply_type: type[T]) -> T:
-        """Return the first message of `reply_type`, or raise PeerUnavailableError with the cause."""
+        """Return the first message of `reply_type`, or raise PeerUnavailableError with the cause.
+
+        A dedicated seed relays `request` to a member. If it has none or that fails, PeerStateError is raised.
+        """
+        return await self._exchange_messages(lambda key: self._transport.dial(key, address), request, reply_type)
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def _exchange_messages(self, connect: Callable[[int], None], request: Message, reply_type: type[T]) -> T:
+        """Send `request` on the connection that `connect` opens with the given id."""
         connection_id = next(self._connection_ids)
         events = self._events[connection_id] = asyncio.Queue()
-        self._transport.dial(connection_id, address)
+        connect(connection_id)
         # A client needs no other kind of document.
         numbers = map(self._documents.get_number, (DocumentKind.REVOCATION_LIST, DocumentKind.SETTINGS))
         self._send_message(connection_id, DocumentInventory(tuple(numbers)))
@@ -73,6 +86,19 @@ class RequestClient:
                         return message
                     if isinstance(message, DocumentDelivery):
                         self._install_document(message)
+                    elif isinstance(message, Referrals):
+                        raise PeerStateError("it is a dedicated seed, which holds no data, and no peer is connected")
+                    elif isinstance(message, Introduction):
+                        open_tunnel = functools.partial(
+                            self._transport.open_tunnel,
+                            token=message.token,
+                            via_connection_id=connection_id,
+                            is_client=True,
+                        )
+                        try:
+                            return await self._exchange_messages(open_tunnel, request, reply_type)
+                        except PeerUnavailableError as error:
+                            raise PeerStateError(f"the peer to which this seed relayed has failed: {error}") from None
         except TimeoutError:
             raise PeerUnavailableError(f"no answer within {self._timeout_s:g} s") from None
         except (DecodeError, InvalidInputError, StorageError) as error:
@@ -81,9 +107,6 @@ class RequestClient:
             del self._events[connection_id]
             self._transport.close_connection(connection_id)
         raise PeerUnavailableError(event.refusal or event.failure or "the connection failed")
-
-    async def close(self) -> None:
-        await self._transport.close()
 
     def _install_document(self, delivery: DocumentDelivery) -> None:
         try:

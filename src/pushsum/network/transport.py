@@ -25,6 +25,9 @@ from pushsum.network.sockets import Listener
 # Above either limit, or near the process's descriptor limit, new inbound connections wait in the kernel's backlog.
 MAX_CONNECTION_COUNT = 768
 MAX_INBOUND_HANDSHAKE_COUNT = 32
+# The limits of a dedicated seed.
+MAX_SEED_CONNECTION_COUNT = 32_768
+_MAX_SEED_HANDSHAKE_COUNT = 256
 # The first message only identifies its sender, who may turn out to have another model or protocol.
 MAX_FIRST_FRAME_SIZE_BYTES = 64 * 1024
 # Long enough for a slow phone. The protocol gives up on a dial sooner, by its own measurements.
@@ -51,7 +54,8 @@ class Transport:
     """Carries frames over mutual TLS. Used only on its event loop; no method but `close` blocks.
 
     `on_event` is called whenever `take_events` has something new to return. `relay_bytes_per_s` limits the sum
-    of all relayed traffic; None is unlimited. A connection that would take `bytes_sent` above `max_bytes_sent` is cut.
+    of all relayed traffic; None is unlimited. A connection that would take `bytes_sent` above `max_bytes_sent`, or
+    `bytes_received` above `max_bytes_received`, is cut.
     """
 
     def __init__(
@@ -67,6 +71,8 @@ class Transport:
         handshake_timeout_s: float = HANDSHAKE_TIMEOUT_S,
         relay_bytes_per_s: float | None = None,
         max_bytes_sent: float | None = None,
+        max_bytes_received: float = math.inf,
+        is_seed: bool = False,
     ) -> None:
         if relay_bytes_per_s is not None and not 0 < relay_bytes_per_s < math.inf:
             raise InvalidInputError(f"relay_bytes_per_s must be a positive finite number, got {relay_bytes_per_s!r}")
@@ -81,6 +87,7 @@ class Transport:
             on_event,
         )
         self._link.max_bytes_sent = math.inf if max_bytes_sent is None else max_bytes_sent
+        self._link.max_bytes_received = max_bytes_received
         # While set, inbound connections are closed before their handshake, which would cost bytes.
         self.is_refusing = False
         self._client_context = credentials.client_context
@@ -88,6 +95,9 @@ class Transport:
         self._handshake_timeout_s = handshake_timeout_s
         # In order of creation.
         self._connections: dict[int, TlsConnection] = {}
+        self._is_seed = is_seed
+        # The inbound ones of those that may still be in their handshake.
+        self._handshakes: dict[int, TlsConnection] = {}
         self._punch_port = PunchPort(self._link.loop, self._link.delay_s)
         self._relays: dict[int, Relay] = {}
         self._relay_quota = None if relay_bytes_per_s is None else RateLimiter(relay_bytes_per_s)
@@ -251,6 +261,7 @@ class Transport:
 
     def _remove_connection(self, connection: TlsConnection) -> None:
         del self._connections[connection.connection_id]
+        self._handshakes.pop(connection.connection_id, None)
         self._punch_port.end_punch(connection.connection_id)
 
     def _accept_connection(self, listener: Listener) -> None:
@@ -274,18 +285,17 @@ class Transport:
         except OSError:
             tcp_socket.close()
             return
-        self._add_connection(next(self._inbound_ids), is_client=False).attach_socket(tcp_socket, socket_address[0])
+        connection = self._add_connection(next(self._inbound_ids), is_client=False)
+        self._handshakes[connection.connection_id] = connection
+        connection.attach_socket(tcp_socket, socket_address[0])
 
     def _make_room(self, listener: socket.socket) -> bool:
         """Return whether one more inbound connection is within the limits, evicting another one if needed."""
-        handshakes = [
-            connection
-            for connection in self._connections.values()
-            if connection.connection_id < 0 and connection.remote_name is None
-        ]
+        self._handshakes = {key: each for key, each in self._handshakes.items() if each.remote_name is None}
+        handshakes = list(self._handshakes.values())
         if (
-            len(handshakes) < MAX_INBOUND_HANDSHAKE_COUNT
-            and len(self._connections) < MAX_CONNECTION_COUNT
+            len(handshakes) < (_MAX_SEED_HANDSHAKE_COUNT if self._is_seed else MAX_INBOUND_HANDSHAKE_COUNT)
+            and len(self._connections) < (MAX_SEED_CONNECTION_COUNT if self._is_seed else MAX_CONNECTION_COUNT)
             and can_accept_connection(listener, Headroom.INBOUND)
         ):
             return True

@@ -1,8 +1,9 @@
 """Passing an auditor's requests along connections, so that it reaches peers that it cannot dial. No state is kept."""
 
 from collections.abc import Callable
+from dataclasses import replace
 
-from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER, LedgerReport
+from pushsum.base.arrays import Buffer
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.wire.messages import AuditReply, AuditRequest
 
@@ -13,7 +14,7 @@ def route_audit_message(
     connections: Connections,
     source: Connection,
     message: AuditRequest | AuditReply,
-    build_report: Callable[[], LedgerReport],
+    encode_report: Callable[[AuditRequest], list[Buffer]],
 ) -> None:
     connections.record_message(source)
     path = message.return_path
@@ -21,8 +22,9 @@ def route_audit_message(
         if 0 < len(path) <= MAX_ROUTE_LENGTH and (previous := connections.get(path[-1])) is not None:
             connections.send(previous, AuditReply(message.report, path[:-1]))
     elif not message.route:
-        connections.send(source, AuditReply(b"".join(LEDGER_REPORT_SERIALIZER.encode(build_report())), path))
+        connections.send(source, AuditReply(b"".join(encode_report(message)), path))
     elif len(path) < MAX_ROUTE_LENGTH and (following := connections.get_by_peer_id(message.route[0])) is not None:
-        connections.send(following, AuditRequest(message.route[1:], (*path, source.connection_id)))
+        request = replace(message, route=message.route[1:], return_path=(*path, source.connection_id))
+        connections.send(following, request)
     else:
         connections.send(source, AuditReply(b"", path))

@@ -9,10 +9,10 @@ leaves the downtime unknown, so all that the peer has saved counts as stale.
 import math
 
 from pushsum.base import tuning
-from pushsum.ledger.state import SavedClock
+from pushsum.base.saved_clock import SavedClock
 from pushsum.settings import SwarmSettings
 
-# A wall clock that is wrong by years must not end the retention of shares in doubt.
+# A wall clock that is wrong by years must not move `round_index` by as much.
 _MAX_COUNTED_DOWNTIME_S = 86400.0
 
 
@@ -25,10 +25,6 @@ class Clock:
         self._round_offset = saved.round_offset
         # The local time of the last mix.
         self.mixed_at = saved.mixed_at
-        # The swarm round of the last mix, or 0. It orders different peers' estimates without their wall clocks.
-        self.mixed_round = saved.mixed_round or 0.0
-        if saved.mixed_round is None and saved.mixed_at is not None:
-            self.mixed_round = max(0.0, saved.swarm_time - saved.local_time + saved.mixed_at) / self.period_s
         self._wall_offset = wall_time - now
         self._swarm_offset = saved.swarm_time - now
         self._running_offset = saved.local_time - now
@@ -50,12 +46,16 @@ class Clock:
         return self.now + self._swarm_offset
 
     @property
+    def wall_time(self) -> float:
+        return self.now + self._wall_offset
+
+    @property
     def local_time(self) -> float:
         return self.now + self._running_offset + self._downtime_s
 
     @property
     def round_slack_s(self) -> float:
-        """How long a member's round may wait for the publish that usually starts it."""
+        """How long the start of a round may wait for another event, with which it then shares a batch."""
         return self.poll_s
 
     @property
@@ -96,7 +96,6 @@ class Clock:
         self._round_offset += max(0.0, missed_rounds - counted_rounds)
         if period_s != self.period_s:
             self._confirmed, self._other_period = (self.swarm_time / period_s, self.now), None
-            self.mixed_round = min(self.mixed_round, self.swarm_time / period_s)
         self.period_s = period_s
         self.retry_s = min(tuning.RETRY_ROUNDS * period_s, tuning.MAX_RETRY_S)
         self.staleness_limit_s = settings.staleness_limit_rounds * period_s
@@ -120,25 +119,17 @@ class Clock:
         if (partner_round := partner_swarm_time / self.period_s) > self._confirmed[0]:
             self._confirmed = partner_round, self.get_time(partner_round)
         if self.now <= self._catch_up_until:
-            self._catch_up_until = min(self._catch_up_until, self.now + tuning.FENCE_ROUNDS * self.period_s)
+            self._catch_up_until = min(self._catch_up_until, self.now + tuning.DOWNTIME_CHECK_ROUNDS * self.period_s)
             self._count_downtime(self._swarm_offset - self._saved_swarm_offset)
 
     def observe_other_period(self, partner_swarm_time: float, period_s: float) -> None:
         """Record the swarm time of a partner whose later settings have the round period `period_s`."""
         self._other_period = period_s, partner_swarm_time - self.now
 
-    def record_mix(self, local_time: float, mixed_round: float | None = None) -> None:
-        """Record that the estimate last mixed at `local_time`. A copied estimate keeps its `mixed_round`."""
-        self.mixed_at = local_time
-        self.mixed_round = self.to_swarm_time(local_time) / self.period_s if mixed_round is None else mixed_round
-
-    def observe_equal_estimate(self, mixed_round: float) -> None:
-        """Note that a partner with the same estimate dates it to `mixed_round`."""
-        self.mixed_round = max(self.mixed_round, mixed_round)
-
-    def record_rollback(self) -> None:
-        """Order the estimate before all others: an old disk's mixes may have been with other old disks only."""
-        self.mixed_round = 0.0
+    def record_mix(self, local_time: float) -> None:
+        """Record that the estimate had all that the swarm had settled at `local_time`."""
+        # An estimate never goes back, but the first heartbeat of a run may be older than the last of the run before.
+        self.mixed_at = max(local_time, self.mixed_at or 0.0)
 
     def set_time(self, now: float) -> float:
         """Move to `now`. Return how late that is for the timer, which is positive if the peer has stalled."""
@@ -163,15 +154,13 @@ class Clock:
         return False
 
     def build_record(self) -> SavedClock:
-        wall_time = self.now + self._wall_offset
         return SavedClock(
             self.swarm_time,
             self.local_time,
-            wall_time,
+            self.wall_time,
             self.mixed_at,
             self.period_s,
             self._round_offset,
-            self.mixed_round,
         )
 
     def _count_excess_rounds(self, period_s: float) -> float:

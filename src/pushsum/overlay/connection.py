@@ -4,14 +4,15 @@ import math
 from collections.abc import Hashable
 from dataclasses import dataclass, field
 
+from pushsum.base import tuning
+from pushsum.base.contacts import Contact
 from pushsum.base.hosts import join_address
 from pushsum.base.limits import BoundedDict, TokenBucket
-from pushsum.ledger.lineage import Lineage
-from pushsum.ledger.shares import Contact
-from pushsum.wire.messages import Addresses, DistanceReport
-from pushsum.wire.versions import REQUIRED_FEATURES, Feature
+from pushsum.wire.messages import Addresses
+from pushsum.wire.versions import REQUIRED_FEATURES
 
-_MAX_NAMED_COUNT = 256
+# An owner has the offers of all authors from a few neighbors.
+_MAX_NAMED_COUNT = 8192
 
 
 @dataclass(eq=False, slots=True)
@@ -31,6 +32,8 @@ class Connection:
     # Set for a dial whose TCP connection is established, and for the accepting end.
     has_reached_host: bool = False
     remote_host: str | None = None
+    # The device name in the certificate of the other end.
+    remote_name: str = ""
     # This end's socket, if it is the punch port.
     local_address: str | None = None
     # Where the other end's punch port has been observed, by this peer or by the one that introduced it.
@@ -39,24 +42,21 @@ class Connection:
     introduced_address: str | None = None
     addresses: Addresses = field(default_factory=Addresses)
     load: int = 0
-    # The shares that were still waiting behind its last delivery.
-    backlog_count: int = 0
     relay_count: int = 0
     dial_back_bucket: TokenBucket = field(default_factory=TokenBucket)
-    # The peers that the other end has named last, to which it is probably connected.
-    named_ids: BoundedDict[int, None] = field(default_factory=lambda: BoundedDict(_MAX_NAMED_COUNT))
+    # The peers that the other end has named last, with the time. It is connected to them, or nearer to them.
+    named_at: BoundedDict[int, float] = field(default_factory=lambda: BoundedDict(_MAX_NAMED_COUNT))
     # Set by the other end's Hello.
     remote: Contact | None = None
-    lineage: Lineage | None = None
+    is_seed: bool = False
     generation_number: int = 0
     # What both ends have. An incompatible connection is closed instead.
-    features: Feature = REQUIRED_FEATURES
+    features: int = REQUIRED_FEATURES
     is_incompatible: bool = False
-    # False if the other end has another generation or round period; see `handshake.restrict_message`.
+    # False if the other end has another generation or round period; see `handshake.is_unrestricted`.
     can_mix: bool = True
     # Whether the two ends have different generations with one number.
     has_generation_conflict: bool = False
-    distance_report: DistanceReport | None = None
     # Request key -> when it was sent.
     requests: dict[Hashable, float] = field(default_factory=dict)
     ping_number: int = 0
@@ -77,13 +77,18 @@ class Connection:
         return self.dialed_address if self.remote is None else self.remote.address or self.remote.peer_id
 
     @property
+    def is_full(self) -> bool:
+        """Whether the other end should relay only if nobody else can."""
+        return not self.is_seed and self.load >= tuning.FULL_LOAD
+
+    @property
     def is_waiting(self) -> bool:
         """Whether the other end owes a reply or its Hello."""
         return bool(self.requests) or self.ping_sent_at is not None or self.remote is None
 
-    def record_handshake(self, remote_host: str, remote_port: int, local_address: str | None) -> None:
+    def record_handshake(self, remote_host: str, remote_port: int, local_address: str | None, remote_name: str) -> None:
         """Record the two ends of the socket, once its TLS handshake has finished."""
-        self.remote_host = remote_host
+        self.remote_host, self.remote_name = remote_host, remote_name
         self.has_reached_host = self.connection_id < 0 or self.dialed_address is not None
         self.local_address = local_address if self.is_from_punch_port else None
         if self.connection_id < 0:
@@ -92,10 +97,3 @@ class Connection:
     def record_dial_progress(self) -> None:
         """Record that the TCP connection is established, if this is a dial."""
         self.has_reached_host |= self.dialed_address is not None
-
-    def resolve(self, contact: Contact) -> Contact:
-        """Return `contact` as named by the other end, which does not know its own address if that is a wildcard."""
-        if (contact.peer_id, contact.incarnation) == (self.contact.peer_id, self.contact.incarnation):
-            return self.contact
-        self.named_ids.put(contact.peer_id, None)
-        return contact

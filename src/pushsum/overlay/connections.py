@@ -1,18 +1,20 @@
 """The table of connections: opening, finding, using and closing them. The layers above reach peers only through it.
 
+Iteration and `len` omit dedicated seeds, which only the overlay and signed documents use.
 `Dials` has the outcomes of past attempts, and `Requests` the replies that are awaited.
 """
 
 import math
 from collections import Counter
-from collections.abc import Container, Hashable, Iterator
+from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, replace
+from typing import Any
 
 from pushsum.base import tuning
+from pushsum.base.contacts import Contact
 from pushsum.base.hosts import is_loopback, is_wildcard, join_address, split_address
 from pushsum.base.limits import BoundedDict
 from pushsum.errors import ProtocolError
-from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.dials import Dials
@@ -21,11 +23,10 @@ from pushsum.overlay.handshake import Handshake
 from pushsum.overlay.incompatible_peers import IncompatiblePeers
 from pushsum.overlay.requests import Requests
 from pushsum.overlay.timeouts import Timeouts
-from pushsum.wire.configuration import GroupConfiguration
 from pushsum.wire.messages import Addresses, Introduction, Keepalive, KeepaliveReply, Message, Progress
 from pushsum.wire.versions import IncompatibleProtocolError
 
-__all__ = ["AddressFailed", "Connection", "Connections", "RequestsLost", "RouteRequested"]
+__all__ = ["AddressFailed", "Connection", "Connections", "Contact", "RouteRequested"]
 
 _KEEPALIVE = "keepalive"
 _MAX_HEARD_PEER_COUNT = 4096
@@ -44,32 +45,19 @@ class AddressFailed:
     is_incompatible: bool
 
 
-@dataclass(frozen=True, slots=True)
-class RequestsLost:
-    """A connection has closed while the requests with `keys` were open."""
-
-    keys: tuple[Hashable, ...]
-    # The other end, which may still read them.
-    remote: Contact | None
-
-
-ConnectionEvent = RouteRequested | AddressFailed | RequestsLost
-
-
-@dataclass(frozen=True, slots=True)
-class _GroupLoad:
-    # The timeouts for which one publish fills an owner's link. Positive if each serves many members that cannot punch.
-    owner_queue_timeouts: int = 0
-    # The group's slow members, or all its members if this peer is one. Nobody's progress depends on a slow member.
-    slow_peer_ids: Container[int] = ()
+ConnectionEvent = RouteRequested | AddressFailed
 
 
 class Connections:
-    def __init__(self, clock: Clock, effects: Effects, counters: Counter[str], handshake: Handshake) -> None:
+    def __init__(
+        self, clock: Clock, effects: Effects[Any], counters: Counter[str], handshake: Handshake, is_seed: bool = False
+    ) -> None:
         self._clock = clock
         self._effects = effects
         self._counters = counters
         self._handshake = handshake
+        # Whether this peer is a dedicated seed.
+        self.is_seed = is_seed
         self._events: list[ConnectionEvent] = []
         self.incompatible = IncompatiblePeers(clock)
         self.dials = Dials(clock)
@@ -79,12 +67,14 @@ class Connections:
         # The routes through neighbors that are under way. Written by `Traversal`.
         self.route_count = 0
         self._avoids_relaying = False
-        self._group_load = _GroupLoad()
         # For each tunnel or relay, the connections that carry it. The core does not see that traffic on them.
         self._carrier_ids: dict[int, tuple[int, ...]] = {}
         self._relay_ids: set[int] = set()
         self._by_id: dict[int, Connection] = {}
         self._by_peer_id: dict[int, Connection] = {}
+        # Those of `_by_peer_id` that lead to dedicated seeds.
+        self._seeds: dict[int, Connection] = {}
+        self.removed_count = 0
         # By peer id, the last message on a connection that has been closed.
         self._heard_at = BoundedDict[int, float](_MAX_HEARD_PEER_COUNT)
         self._started_at = clock.now
@@ -92,11 +82,11 @@ class Connections:
         self._keepalive_at = clock.now
 
     def __iter__(self) -> Iterator[Connection]:
-        """Iterate over one established connection for each peer."""
-        return iter(list(self._by_peer_id.values()))
+        """Iterate over one established connection for each peer that is not a dedicated seed."""
+        return iter([each for each in self._by_peer_id.values() if not each.is_seed])
 
     def __len__(self) -> int:
-        return len(self._by_peer_id)
+        return len(self._by_peer_id) - len(self._seeds)
 
     @property
     def timeouts(self) -> Timeouts:
@@ -113,7 +103,7 @@ class Connections:
     @property
     def load(self) -> int:
         """What other peers compare when they choose a relay or a rendezvous."""
-        return len(self) + tuning.FULL_LOAD * self._avoids_relaying
+        return len(self._by_peer_id) + tuning.FULL_LOAD * self._avoids_relaying
 
     @property
     def is_dialing(self) -> bool:
@@ -140,15 +130,41 @@ class Connections:
     def relay_count(self) -> int:
         return len(self._relay_ids)
 
+    @property
+    def relay_load(self) -> int:
+        """`relay_count` on the scale of a member, for which MAX_RELAY_COUNT is full."""
+        max_count = tuning.MAX_SEED_RELAY_COUNT if self.is_seed else tuning.MAX_RELAY_COUNT
+        return self.relay_count * tuning.MAX_RELAY_COUNT // max_count
+
+    def list_all(self) -> list[Connection]:
+        """Return the established connections, those to dedicated seeds included."""
+        return list(self._by_peer_id.values())
+
+    def list_seeds(self) -> list[Connection]:
+        return list(self._seeds.values())
+
+    def find_seed(self, address: str) -> Connection | None:
+        """Return the connection to the dedicated seed that has last answered at `address`, under any name."""
+        if (outcome := self.dials.get_outcome(address)) is not None and outcome.peer_id in self._seeds:
+            return self._seeds[outcome.peer_id]
+        return next((each for each in self._seeds.values() if each.contact.address == address), None)
+
+    def resolve_contact(self, contact: Contact, sender: Connection) -> Contact:
+        """Return `contact`, which `sender` has named, with the address that is valid from this peer."""
+        if (contact.peer_id, contact.incarnation) == (sender.contact.peer_id, sender.contact.incarnation):
+            return sender.contact
+        if contact.address is None:
+            sender.named_at.put(contact.peer_id, self._clock.now)
+        try:
+            return self.translate_loopback(contact, sender)
+        except ProtocolError:
+            # Replies are read outside any message's handler. The dial to a malformed address fails instead.
+            return contact
+
     def take_events(self) -> list[ConnectionEvent]:
         """Return the events since the last call, oldest first."""
         events, self._events = self._events, []
         return events
-
-    def handle_configuration(self, configuration: GroupConfiguration, own_peer_id: int) -> None:
-        """Allow in each timeout for the publishes of this peer's new group `configuration`."""
-        slow_ids = configuration.by_peer_id if own_peer_id in configuration.slow_ids else configuration.slow_ids
-        self._group_load = _GroupLoad(configuration.timeout_factor - 1, slow_ids)
 
     def is_opening(self, connection: Connection) -> bool:
         return connection.remote is None and connection.connection_id in self._by_id
@@ -176,10 +192,6 @@ class Connections:
     def has_failed(self, contact: Contact, since: float) -> bool:
         """Return whether `contact` is not connected, and has failed to answer on every route after `since`."""
         return contact.peer_id not in self._by_peer_id and self.dials.has_every_route_failed(contact, since)
-
-    def has_failed_attempt(self, contact: Contact, since: float) -> bool:
-        """Return whether the last dial to `contact` has failed, or every route has after `since`."""
-        return self.dials.has_failed(contact.address) or self.has_failed(contact, since)
 
     def translate_loopback(self, contact: Contact, sender: Connection) -> Contact:
         """Return `contact`, with the host of `sender` in place of a loopback host that is not this machine's."""
@@ -209,7 +221,8 @@ class Connections:
         """Dial `address`, unless that is under way or has just been tried. A blocked address fails at once."""
         if self.dials.get(address) or not self._may_retry(address, expected_peer_id):
             return
-        if occupant := next((each for each in self if each.contact.address == address and not each.is_relayed), None):
+        occupants = (each for each in self._by_peer_id.values() if each.contact.address == address)
+        if occupant := next((each for each in occupants if not each.is_relayed), None):
             self.dials.record_answer(address, occupant.contact.peer_id)
             self.confirm_alive(occupant)
         elif self.incompatible.is_blocked(address):
@@ -252,11 +265,15 @@ class Connections:
         self._relay_ids.add(relay.connection_id)
         self._carrier_ids[relay.connection_id] = first.connection_id, second.connection_id
         self._effects.openings.append(relay)
+        # A client sends no Hello, and its download through the relay is no silence.
+        if first.remote is None:
+            self.requests.unwatch(first)
 
     def end_relay(self, relay_id: int) -> None:
         if relay_id in self._relay_ids:
             self._relay_ids.remove(relay_id)
-            del self._carrier_ids[relay_id]
+            if (first := self._by_id.get(self._carrier_ids.pop(relay_id)[0])) is not None and first.remote is None:
+                self.close(first)
 
     def accept(self, connection_id: int) -> Connection:
         return self._add(connection_id, None)
@@ -279,6 +296,9 @@ class Connections:
             self.close(connection)
             return False
         self._by_peer_id[contact.peer_id] = connection
+        self._seeds.pop(contact.peer_id, None)
+        if connection.is_seed:
+            self._seeds[contact.peer_id] = connection
         if other is not None:
             self.close(other)
         return True
@@ -292,7 +312,7 @@ class Connections:
         self.send(connection, self._handshake.build_hello(connection, self.addresses, self.load))
 
     def broadcast(self, message: Message) -> None:
-        for connection in self:
+        for connection in self.list_all():
             self.send(connection, message)
 
     def announce_addresses(self, addresses: Addresses) -> None:
@@ -323,7 +343,7 @@ class Connections:
 
     def handle_keepalive(self, connection: Connection, message: Keepalive | KeepaliveReply) -> None:
         if isinstance(message, Keepalive):
-            self.send(connection, KeepaliveReply(self.load, self.relay_count))
+            self.send(connection, KeepaliveReply(self.load, self.relay_load))
         else:
             self.complete_request(connection, _KEEPALIVE)
             connection.load, connection.relay_count = message.load, message.relay_count
@@ -374,6 +394,7 @@ class Connections:
     def remove(self, connection: Connection, failure: str | None) -> None:
         """Forget `connection`, which the driver has closed. A `failure` marks its address and peer as failed."""
         del self._by_id[connection.connection_id]
+        self.removed_count += 1
         self.requests.unwatch(connection)
         for carrier_id in self._carrier_ids.pop(connection.connection_id, ()):
             if failure is not None and (carrier := self._by_id.get(carrier_id)) is not None:
@@ -384,6 +405,7 @@ class Connections:
             self._counters["dials_failed"] += address is not None and failure is not None
         elif self._by_peer_id.get(connection.remote.peer_id) is connection:
             del self._by_peer_id[connection.remote.peer_id]
+            self._seeds.pop(connection.remote.peer_id, None)
             self._heard_at.put(connection.remote.peer_id, connection.heard_at)
         if failure is not None and address is not None:
             self.dials.record_failure(address, failure)
@@ -391,9 +413,7 @@ class Connections:
         if failure is not None and connection.remote is not None:
             # A peer that falls silent counts as failed on every route, so that failover waits for no relay.
             self.dials.record_failure(connection.remote.peer_id, failure)
-        if connection.requests:
-            self._events.append(RequestsLost(tuple(connection.requests), connection.remote))
-            connection.requests.clear()
+        connection.requests.clear()
 
     def advance(self, *, avoids_relaying: bool) -> None:
         """Send the pings that are due, and close what has timed out. `avoids_relaying` makes `load` full."""
@@ -401,7 +421,9 @@ class Connections:
         clock, timeouts = self._clock, self.timeouts
         if self.dials_from_punch_port and self._by_peer_id and clock.is_due(self._keepalive_at):
             self._renew_mappings()
-        if (address := self.incompatible.take_due_address(is_isolated=not self)) and not self.dials.get(address):
+        if (address := self.incompatible.take_due_address(is_isolated=not self._by_peer_id)) and not self.dials.get(
+            address
+        ):
             self._open_dial(address)
         for connection in self.requests.list_watched():
             if not connection.is_waiting or connection.connection_id not in self._by_id:
@@ -409,7 +431,7 @@ class Connections:
             elif clock.is_due(connection.silent_since + self._compute_timeout_s(connection, timeouts)):
                 self._counters["timeouts"] += 1
                 # If nobody else has answered either, it may be this peer's own link that is slow.
-                if all(each.heard_at <= connection.silent_since for each in self):
+                if all(each.heard_at <= connection.silent_since for each in self._by_peer_id.values()):
                     self.requests.back_off(timeouts.failure_s)
                 self._handle_timeout(connection, timeouts.failure_s)
             elif connection.requests and clock.is_due(min(connection.requests.values()) + timeouts.request_s):
@@ -421,7 +443,7 @@ class Connections:
         idle_timeout_s = max(tuning.MIN_IDLE_TIMEOUT_S, tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s)
         cutoff = clock.now - idle_timeout_s * self.requests.overload_factor
         carrier_ids = {carrier_id for ids in self._carrier_ids.values() for carrier_id in ids}
-        for connection in self:
+        for connection in self.list_all():
             if connection.used_at >= cutoff or connection.is_waiting:
                 continue
             if connection.connection_id in carrier_ids:
@@ -456,29 +478,35 @@ class Connections:
             self.close(connection, failure)
 
     def _compute_timeout_s(self, connection: Connection, timeouts: Timeouts) -> float:
-        """Return `timeouts.failure_s` plus the longest queue that a publish can cause on the path of `connection`.
+        """Return `timeouts.failure_s` plus the queue of a busy relay on the path of `connection`.
 
-        A publish fills a link at one moment, before any round trip has measured that. A dial has no path yet.
+        A block fills a relay's link at one moment, before any round trip has measured that. A dial has no path yet.
         Overload can make the result longer.
         """
         if connection.dialed_address and connection.remote is None and not connection.has_reached_host:
             return min(timeouts.failure_s, timeouts.max_dial_s)
         carrier = self.find_carrier(connection) or connection
-        relay_count = max(self.relay_count, carrier.relay_count)
-        is_slow = connection.remote is not None and connection.remote.peer_id in self._group_load.slow_peer_ids
+        relay_count = max(self.relay_load, carrier.relay_count)
         relay_queue_s = relay_count // tuning.RELAYS_PER_TIMEOUT * timeouts.failure_s
-        owner_queue_s = self._group_load.owner_queue_timeouts * timeouts.failure_s
-        member_queue_s = is_slow * tuning.SLOW_MEMBER_ROUNDS * self._clock.period_s
         overload_s = self.requests.compute_overload_s(connection, carrier)
         max_extension_s = tuning.MAX_SILENCE_EXTENSION_ROUNDS * self._clock.period_s
         silence_s = timeouts.base_s + overload_s + min(tuning.SILENCE_EXTENSION_FACTOR * overload_s, max_extension_s)
-        return max(silence_s, timeouts.failure_s + max(relay_queue_s, owner_queue_s, member_queue_s))
+        timeout_s = max(silence_s, timeouts.failure_s + relay_queue_s)
+        is_due = self._clock.now >= connection.silent_since + timeout_s
+        # No other peer could take over, and a new handshake would wait for the same process.
+        return timeout_s + timeouts.last_connection_s if is_due and self._is_last_connection(carrier) else timeout_s
+
+    def _is_last_connection(self, connection: Connection) -> bool:
+        """Return whether this peer is behind NAT, and `connection` leads to its rendezvous and carries all others."""
+        if connection.remote is None or connection.dialed_address is None or self.addresses.rendezvous is None:
+            return False
+        return all(each is connection or each.is_relayed for each in self._by_peer_id.values())
 
     def _renew_mappings(self) -> None:
         """Ping the silent connections, which a NAT would otherwise forget without telling either end."""
         self._keepalive_at = self._clock.now + tuning.KEEPALIVE_S / 5
         self._clock.schedule(self._keepalive_at)
-        for connection in self:
+        for connection in self.list_all():
             if not connection.is_relayed and connection.heard_at + tuning.KEEPALIVE_S < self._keepalive_at:
                 self.ping(connection)
 

@@ -1,4 +1,4 @@
-"""What all components of one peer share."""
+"""What the overlay's components share."""
 
 import random
 from collections import Counter
@@ -6,14 +6,12 @@ from dataclasses import dataclass
 
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connections
-from pushsum.overlay.writer import StateWriter
+from pushsum.overlay.local_peer import LocalPeer
 
 
 @dataclass(frozen=True, slots=True)
-class PeerContext:
-    """A component's only access to the disk (`writer`), time (`clock`) and the network (`connections`)."""
-
-    writer: StateWriter
+class OverlayContext:
+    local: LocalPeer
     clock: Clock
     connections: Connections
     # Reported as `Status.counters`.
@@ -21,13 +19,11 @@ class PeerContext:
     rng: random.Random
 
 
-class Component:
-    """Binds the fields of `context` to attributes, which a subclass never reassigns. `_state` is the saved state."""
+class OverlayComponent:
+    """Binds the fields of `context` to attributes, which a subclass never reassigns."""
 
-    def __init__(self, context: PeerContext) -> None:
-        self._context = context
-        self._writer = context.writer
-        self._state = context.writer.state
+    def __init__(self, context: OverlayContext) -> None:
+        self._local = context.local
         self._clock = context.clock
         self._connections = context.connections
         self._counters = context.counters

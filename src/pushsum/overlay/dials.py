@@ -2,9 +2,9 @@
 
 from dataclasses import dataclass
 
+from pushsum.base.contacts import Contact
 from pushsum.base.hosts import parse_host, split_address
 from pushsum.base.limits import BoundedDict
-from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connection import Connection
 

@@ -1,11 +1,12 @@
 """What the core asks of its driver, and what the driver provides to the core."""
 
 from dataclasses import dataclass, field
-from typing import Protocol
+from typing import Generic, Protocol, TypeVar
 
 from pushsum.base.arrays import Buffer
-from pushsum.ledger.records import Record
 from pushsum.wire.messages import Message
+
+RecordT = TypeVar("RecordT")
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,14 +52,14 @@ Opening = Dial | Punch | Tunnel | Relay
 
 
 @dataclass(slots=True)
-class Effects:
+class Effects(Generic[RecordT]):
     """One batch of output. The driver performs it in field order, and so saves before it sends.
 
     It appends `records` to the log and, if `must_sync`, syncs the log. Only then does it open, send, close,
     and return the results of the application calls in the batch.
     """
 
-    records: list[Record] = field(default_factory=list)
+    records: list[RecordT] = field(default_factory=list)
     must_sync: bool = False
     # A message for a connection that is still opening is queued.
     openings: list[Opening] = field(default_factory=list)
@@ -66,7 +67,7 @@ class Effects:
     # Closed after their queued messages, as far as these can be sent without waiting long.
     closes: list[int] = field(default_factory=list)
 
-    def take(self) -> "Effects":
+    def take(self) -> "Effects[RecordT]":
         """Return this batch, and start an empty one."""
         taken = Effects(self.records, self.must_sync, self.openings, self.sends, self.closes)
         self.records, self.must_sync, self.openings, self.sends, self.closes = [], False, [], [], []
@@ -83,6 +84,9 @@ class Archive(Protocol):
         """Return whether the limit on writes allows a blob of `size_bytes`, and the records of an opening."""
 
     def load_blob(self, name: str) -> Buffer: ...
+
+    def get_blob_identity(self, name: str) -> str | None:
+        """Return a value that only copying or restoring the blob's file changes, or None if there is no such blob."""
 
     def retain_blobs(self, names: set[str]) -> None:
         """Delete every blob whose name is not in `names`, once the log is next synced."""

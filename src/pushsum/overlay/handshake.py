@@ -4,20 +4,18 @@ import json
 import logging
 from collections import Counter, deque
 from collections.abc import Mapping
-from dataclasses import replace
 
 import xxhash
 
+from pushsum.base.contacts import Contact
 from pushsum.base.hosts import is_wildcard, join_address, split_address
 from pushsum.errors import ProtocolError
-from pushsum.ledger.ledger import build_lineage
-from pushsum.ledger.shares import Contact
-from pushsum.ledger.state import PeerState
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connection import Connection
+from pushsum.overlay.local_peer import LocalPeer
 from pushsum.tensors.schema import format_names
 from pushsum.wire import messages
-from pushsum.wire.messages import Addresses, Hello, ModelDescription
+from pushsum.wire.messages import Addresses, ModelDescription, PeerHello
 from pushsum.wire.messages.metrics import MetricsMessage
 from pushsum.wire.versions import REQUIRED_FEATURES, SUPPORTED_FEATURES, IncompatibleProtocolError, negotiate_features
 
@@ -27,12 +25,8 @@ _LOGGED_REFUSAL_COUNT = 64
 _UNRESTRICTED_MESSAGES = (
     messages.Ping
     | messages.Progress
-    | messages.ForkCheckReply
-    | messages.Activation
-    | messages.DepartureNotice
-    | messages.JoinRecord
-    | messages.LocateRequest
-    | messages.LocateReply
+    | messages.Shuffle
+    | messages.PeerDeparture
     | messages.Addresses
     | messages.DialBackRequest
     | messages.Keepalive
@@ -41,14 +35,12 @@ _UNRESTRICTED_MESSAGES = (
     | messages.RouteReply
     | messages.IntroductionRequest
     | messages.Introduction
+    | messages.Referrals
     | messages.DocumentInventory
     | messages.DocumentDelivery
     | messages.PieceInventory
-    | messages.PieceRequest
-    | messages.PieceReply
+    | messages.PieceCall
     | MetricsMessage
-    | messages.MetricHandoverMessage
-    | messages.JoinCopies
 )
 _logger = logging.getLogger(__name__)
 
@@ -56,14 +48,16 @@ _logger = logging.getLogger(__name__)
 class Handshake:
     def __init__(
         self,
-        state: PeerState,
+        local: LocalPeer,
         clock: Clock,
         counters: Counter[str],
         constants: Mapping[str, str] | None,
         settings_version: int,
+        is_seed: bool,
     ) -> None:
-        self._settings_version = settings_version
-        self._state = state
+        self._is_seed = is_seed
+        self.settings_version = settings_version
+        self._local = local
         self._clock = clock
         self._counters = counters
         self._constants = dict(constants or {})
@@ -76,60 +70,64 @@ class Handshake:
         self.model_mismatch: str | None = None
 
     def set_settings_version(self, version: int) -> None:
-        self._settings_version = version
+        self.settings_version = version
 
-    def build_hello(self, connection: Connection, addresses: Addresses, load: int) -> Hello:
-        state = self._state
-        return Hello(
-            state.swarm_id,
-            state.schema.fingerprint,
+    def build_hello(self, connection: Connection, addresses: Addresses, load: int) -> PeerHello:
+        local = self._local
+        return PeerHello(
+            local.swarm_id,
+            local.schema.fingerprint,
             self._constants_fingerprint,
-            build_lineage(state.ledger.chain),
-            state.ledger.joined_weight,
+            local.peer_id,
+            local.incarnation,
             addresses,
             connection.punch_addresses[0] if connection.connection_id < 0 and connection.punch_addresses else None,
             connection.is_probe,
             load,
-            len(state.ledger.chain) > 1 and not state.ledger.head.is_confirmed,
             self._clock.swarm_time,
-            state.generation_number,
+            local.generation_number,
             self._clock.period_s,
-            self._settings_version,
-            SUPPORTED_FEATURES.value,
-            REQUIRED_FEATURES.value,
+            self.settings_version,
+            SUPPORTED_FEATURES,
+            REQUIRED_FEATURES,
+            self._is_seed,
         )
 
-    def record_compatibility(self, connection: Connection, hello: Hello) -> None:
+    def record_compatibility(self, connection: Connection, hello: PeerHello) -> None:
         """Record in `connection` the generation that `hello` names, and whether the two ends can mix."""
         connection.generation_number = hello.generation_number
         connection.can_mix = self._can_mix(connection, hello) and not connection.has_generation_conflict
 
-    def _can_mix(self, connection: Connection, hello: Hello) -> bool:
+    def _can_mix(self, connection: Connection, hello: PeerHello) -> bool:
         """Swarm times in different round periods are not comparable, but nothing would reconcile unsigned settings."""
-        settings_version = self._settings_version
+        if self._is_seed or hello.is_seed:
+            return False
+        settings_version = self.settings_version
         has_same_period = (
             hello.round_period_s == self._clock.period_s or hello.settings_version == settings_version == 0
         )
         if not has_same_period and hello.settings_version == settings_version:
             reason = f"its settings version {settings_version} has another round_period_s, {hello.round_period_s:g}"
             self.record_refusal(connection, f"{reason}; sign a higher version with `pushsum configure --number`")
-        return has_same_period and hello.generation_number == self._state.generation_number
+        return has_same_period and hello.generation_number == self._local.generation_number
 
-    def has_compatible_model(self, hello: Hello) -> bool:
+    def has_compatible_model(self, hello: PeerHello) -> bool:
         """Raise ProtocolError if the sender belongs to another swarm. Another generation may have any schema."""
-        if hello.swarm_id != self._state.swarm_id:
-            raise ProtocolError(f"the peer belongs to swarm {hello.swarm_id!r:.80}, not {self._state.swarm_id!r}")
-        if hello.schema_fingerprint != self._state.schema.fingerprint:
-            return hello.generation_number != self._state.generation_number
+        if hello.swarm_id != self._local.swarm_id:
+            raise ProtocolError(f"the peer belongs to swarm {hello.swarm_id!r:.80}, not {self._local.swarm_id!r}")
+        if self._is_seed or hello.is_seed:
+            return True
+        if hello.schema_fingerprint != self._local.schema.fingerprint:
+            return hello.generation_number != self._local.generation_number
         fingerprints = {hello.constants_fingerprint, self._constants_fingerprint} - {None}
         return len(fingerprints) < 2
 
     def describe_model(self) -> ModelDescription:
-        return ModelDescription(self._state.schema, self._constants)
+        return ModelDescription(self._local.schema, self._constants)
 
     def refuse_model(self, connection: Connection, other: ModelDescription) -> None:
         """Raise a ProtocolError that names the tensors that differ."""
-        if difference := self._state.schema.describe_difference(other.schema):
+        if difference := self._local.schema.describe_difference(other.schema):
             reason = f"the peer's model has another schema: {difference}"
         else:
             names = {name for name, _ in self._constants.items() ^ other.constants.items()}
@@ -151,21 +149,19 @@ class Handshake:
         self.last_refusal = refusal
 
 
-def restrict_message(message: messages.Message) -> messages.Message | None:
-    """Return the part of `message`, if any, that is valid between peers that cannot mix.
+def is_unrestricted(message: messages.Message) -> bool:
+    """Return whether `message` is valid between peers that cannot mix.
 
     They still find, introduce and check each other, so that the one that is behind can catch up.
     """
-    if isinstance(message, messages.Shuffle):
-        return replace(message, group=None, other_group=None, owned_stripes=(), owners=())
-    return message if isinstance(message, _UNRESTRICTED_MESSAGES) else None
+    return isinstance(message, _UNRESTRICTED_MESSAGES)
 
 
-def record_hello(connection: Connection, hello: Hello) -> Contact:
+def record_hello(connection: Connection, hello: PeerHello) -> Contact:
     """Record `hello` in `connection` and return its sender. A missing feature raises IncompatibleProtocolError."""
-    connection.addresses, connection.load = hello.addresses, hello.load
+    connection.addresses, connection.load, connection.is_seed = hello.addresses, hello.load, hello.is_seed
     connection.features = negotiate_features(hello.features, hello.required_features)
-    return _identify_sender(connection, hello.lineage.peer_id, hello.lineage.head.incarnation)
+    return _identify_sender(connection, hello.peer_id, hello.incarnation)
 
 
 def record_addresses(connection: Connection, addresses: Addresses) -> None:

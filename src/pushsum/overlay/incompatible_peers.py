@@ -9,15 +9,15 @@ import math
 from dataclasses import dataclass
 
 from pushsum.base import tuning
+from pushsum.base.contacts import Contact
 from pushsum.base.limits import BoundedDict
-from pushsum.ledger.shares import Contact
 from pushsum.overlay.clock import Clock
 from pushsum.wire.versions import IncompatibleProtocolError
 
 # The interval between refused rechecks: half of the promised 60 rounds, and less for a peer that has no connection.
 RECHECK_ROUNDS = 32
 ISOLATED_RECHECK_ROUNDS = 8
-# Far above a view, the lost addresses and the receivers of open shares together. An evicted address is dialed again.
+# Far above a view, the lost addresses and the partners together. An evicted address is dialed again.
 _MAX_BLOCKED_ADDRESS_COUNT = 512
 _MAX_OBSERVED_CONTACT_COUNT = 1024
 
@@ -25,7 +25,7 @@ _MAX_OBSERVED_CONTACT_COUNT = 1024
 @dataclass(slots=True)
 class _BlockedAddress:
     reason: str
-    # Whether a component has tried to dial it since its refusal, as for a seed or the receiver of a share.
+    # Whether a component has tried to dial it since its refusal, as for a seed.
     is_requested: bool = False
 
 

@@ -1,20 +1,19 @@
 """Whom this peer knows: a partial view that is shuffled Cyclon-style, and the addresses that it has lost.
 
 Both are bounded, so the cost per peer does not grow with the swarm. Lost addresses are retried so that the sides of a
-partition meet again. Failure only steers the choice of partners; it never moves weight.
+partition meet again. Failure only steers the choice of partners.
 """
 
 import logging
 import math
 from collections.abc import Container, Sequence
-from dataclasses import dataclass, replace
+from dataclasses import replace
 
 from pushsum.base import tuning
-from pushsum.ledger.ledger import MAX_OBSERVATION_COUNT
-from pushsum.ledger.shares import Contact
-from pushsum.ledger.state import SavedContacts
+from pushsum.base.contacts import Contact, SavedContacts
 from pushsum.overlay.connections import Connection
-from pushsum.overlay.context import Component, PeerContext
+from pushsum.overlay.context import OverlayComponent, OverlayContext
+from pushsum.overlay.referrals import ReferralClient
 from pushsum.wire.messages import Shuffle
 
 _SHUFFLE = "shuffle"
@@ -22,32 +21,26 @@ _SHUFFLE = "shuffle"
 _MAX_SAVED_LOST_COUNT = 2 * tuning.VIEW_SIZE
 # A seed that has answered may since have lost its disk and its contacts, so it is dialed again after this long.
 _SEED_RECHECK_ROUNDS = 360
+# A full view is stable once it has mixed for the first, and no contact has failed for the second.
+# It then gets a new partner only once in the second.
+_MIXING_ROUNDS, _STABLE_DIAL_ROUNDS = 32, 8
+# A stable view still changes with every shuffle, and the saved contacts stay as useful as the new ones.
+_STABLE_SAVE_ROUNDS = 128
 _logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True, slots=True)
-class ShufflePrepared:
-    """`shuffle` is to be sent on `connection`, once the other components have added their fields."""
-
-    connection: Connection
-    shuffle: Shuffle
-    # The shuffle that it answers, if any.
-    request: Shuffle | None
-
-
-class Membership(Component):
-    def __init__(self, context: PeerContext, seeds: Sequence[str]) -> None:
+class Membership(OverlayComponent):
+    def __init__(self, context: OverlayContext, seeds: Sequence[str]) -> None:
         super().__init__(context)
         self._incompatible = self._connections.incompatible
-        self._prepared: list[ShufflePrepared] = []
         self.seeds = list(dict.fromkeys(seeds))
+        self.referrals = ReferralClient(context, self.seeds)
         # Seeds whose peer has left. They do not keep this peer from being alone, but a new peer may start there.
-        left_addresses = {each.address for each in self._state.ledger.observations.values() if each.has_left}
-        self._vacated_seeds = {seed for seed in self.seeds if seed in left_addresses}
+        self._vacated_seeds: set[str] = set()
         self._logged_seeds: set[str] = set()
         self._failed_seeds: set[str | None] = set()
         self._seed_answered_at: dict[str, float] = {}
-        saved = self._state.contacts
+        saved = self._local.saved_contacts
         # Peer id -> (contact, age in shuffles).
         self._view = {contact.peer_id: (contact, 0) for contact in saved.view}
         for contact in saved.view:
@@ -61,40 +54,26 @@ class Membership(Component):
         # Addresses to shuffle with once they answer.
         self._dialed: set[str | None] = set()
         self._sent_ids: list[int] = []
+        self._stable_at = self._clock.now + _MIXING_ROUNDS * self._clock.period_s
+        self._saved_at = -math.inf
         self._shuffle_at = self._dial_at = self._clock.now + self._rng.random() * self._clock.period_s
 
     @property
     def contact_count(self) -> int:
         return len(self._view)
 
-    @property
-    def is_alone(self) -> bool:
-        """True if the peer knows of no other member of the swarm, reachable or not."""
-        if self._view or self._incompatible.list_addresses():
-            return False
-        ledger = self._state.ledger
-        # A successor inherits its leaver's observations, so the last peer has one of whoever was at a lost address.
-        knows_everyone = 0 < len(ledger.observations) < MAX_OBSERVATION_COUNT
-        if (self._lost and not knows_everyone) or not self._vacated_seeds.union(self._lost).issuperset(self.seeds):
-            return False
-        return all(each.has_left for each in ledger.observations.values()) and all(
-            successor.peer_id in ledger.observations
-            or successor.peer_id == ledger.peer_id
-            or successor.incarnation in ledger.inboxes
-            for successor in filter(None, (each.successor for each in ledger.observations.values()))
-        )
-
-    @property
-    def is_sampling(self) -> bool:
-        return self._connections.is_dialing or any(_SHUFFLE in each.requests for each in self._connections)
-
-    def take_shuffles(self) -> list[ShufflePrepared]:
-        """Return the shuffles that have been prepared since the last call, and whose connections are still open."""
-        prepared, self._prepared = self._prepared, []
-        return [each for each in prepared if self._connections.get(each.connection.connection_id)]
+    def has_addresses(self, *, counts_lost: bool) -> bool:
+        """Return whether a contact, a seed or, with `counts_lost`, a lost address may belong to another peer."""
+        if self._view or self._incompatible.list_addresses() or (self._lost and counts_lost):
+            return True
+        return not self._vacated_seeds.union(self._lost).issuperset(self.seeds)
 
     def list_contacts(self) -> list[Contact]:
         return [contact for contact, _ in self._view.values()]
+
+    def list_candidates(self) -> list[Contact]:
+        """Return the contacts, and the peers that dedicated seeds have just named."""
+        return self.list_contacts() + self.referrals.list_candidates()
 
     def sample(self, count: int, excluded_ids: Container[int] = (), *, may_retry: bool = True) -> None:
         """Shuffle with up to `count` random contacts. Where there are too few, turn to seeds and lost addresses."""
@@ -103,6 +82,7 @@ class Membership(Component):
             self._shuffle_with(contact.address, contact.peer_id)
         if len(candidates) < count:
             self._sample_indirect(excluded_ids)
+            self.referrals.visit_next_seed()
         if may_retry:
             self._retry_addresses(count - len(candidates))
 
@@ -123,6 +103,8 @@ class Membership(Component):
             if self._connections.get_by_peer_id(contact.peer_id) is None:
                 # Public peers may be few, and every other peer dials only them.
                 rounds = tuning.IDLE_TIMEOUT_ROUNDS * self._connections.dials_from_punch_port
+                if self._is_stable:
+                    rounds = _STABLE_DIAL_ROUNDS
                 period_s = tuning.MIN_FULL_VIEW_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_DIAL_PERIOD_S
                 self._dial_at = clock.now + max(period_s, rounds * clock.period_s)
             self._shuffle_with(contact.address, contact.peer_id)
@@ -133,6 +115,10 @@ class Membership(Component):
     def add_partner(self, connection: Connection) -> None:
         """Learn from a peer's Hello."""
         contact, address = connection.contact, connection.contact.address
+        if connection.is_seed:
+            self._forget_address(address)
+            self.referrals.handle_connected(connection)
+            return
         was_lost = address in self._lost or connection.dialed_address in self._failed_seeds
         self._failed_seeds.discard(connection.dialed_address)
         self._seed_answered_at |= {seed: self._clock.now for seed in self.seeds if seed == address}
@@ -170,10 +156,18 @@ class Membership(Component):
         self._dialed.discard(address)
         self._failed_seeds.update({address} & set(self.seeds))
         outcome = self._connections.dials.get_outcome(address)
-        if address in self.seeds and address not in self._logged_seeds and outcome and not self._connections:
+        is_isolated = not self._connections.list_all()
+        if is_isolated:
+            # Opening returns once no dial is under way, so the next seeds must not wait for the next shuffle.
+            for seed in list(filter(self._is_untried, self.seeds))[:2]:
+                self._shuffle_with(seed)
+        if address in self.seeds and address not in self._logged_seeds and outcome and is_isolated:
             self._logged_seeds.add(address)
             _logger.warning("Cannot reach seed %s: %s", address, outcome.failure)
-        was_in_view = self._remove_address(address)
+        if was_in_view := self._remove_address(address):
+            self._stable_at = max(self._stable_at, self._clock.now + _STABLE_DIAL_ROUNDS * self._clock.period_s)
+            if not self._connections.dials_from_punch_port:
+                self._dial_at = min(self._dial_at, self._clock.now + tuning.MIN_FULL_VIEW_DIAL_PERIOD_S)
         if is_incompatible:
             self._lost = [each for each in self._lost if each != address]
         elif (self._incompatible.unblock_address(address) or was_in_view) and address not in self._lost:
@@ -191,18 +185,29 @@ class Membership(Component):
 
     def save_rendezvous(self, address: str | None) -> None:
         self.rendezvous = address
-        self._writer.write(replace(self._writer.state.contacts, rendezvous=address))
+        self._local.save_contacts(replace(self._local.saved_contacts, rendezvous=address))
 
     def remove_own_address(self, address: str) -> None:
-        self._remove_address(address)
-        self._lost = [each for each in self._lost if each != address]
-        self.seeds = [each for each in self.seeds if each != address]
+        self._forget_address(address)
+        self.seeds[:] = [each for each in self.seeds if each != address]
 
     @property
     def _is_full(self) -> bool:
         return len(self._view) > tuning.VIEW_SIZE * 3 // 4
 
-    def _remove_address(self, address: str) -> bool:
+    @property
+    def _is_stable(self) -> bool:
+        return self._is_full and self._clock.now >= self._stable_at
+
+    def _is_untried(self, address: str) -> bool:
+        return not (self._connections.dials.get_outcome(address) or self._connections.dials.get(address))
+
+    def _forget_address(self, address: str | None) -> None:
+        self._dialed.discard(address)
+        self._remove_address(address)
+        self._lost = [each for each in self._lost if each != address]
+
+    def _remove_address(self, address: str | None) -> bool:
         count = len(self._view)
         self._view = {peer_id: entry for peer_id, entry in self._view.items() if entry[0].address != address}
         return len(self._view) < count
@@ -230,6 +235,7 @@ class Membership(Component):
             for seed in self.seeds
             if (seed in self._failed_seeds or self._seed_answered_at.get(seed, -math.inf) < cutoff or not self._is_full)
             and self._get_answerer(seed) not in self._view
+            and not self.referrals.is_dedicated_seed(seed)
         ]
         for _ in range(min(count, len(seeds))):
             self._seed_index += 1
@@ -244,12 +250,12 @@ class Membership(Component):
             self._connections.dial(address)
 
     def _send_shuffle(self, connection: Connection, request: Shuffle | None = None, is_reconnect: bool = False) -> None:
-        if request is None and _SHUFFLE in connection.requests:
+        if connection.is_seed or (request is None and _SHUFFLE in connection.requests):
             return
         others = [peer_id for peer_id in self._view if peer_id != connection.contact.peer_id]
         self._sent_ids = self._rng.sample(others, min(tuning.SHUFFLE_SIZE - (request is None), len(others)))
         shuffle = Shuffle(tuple(self._view[peer_id] for peer_id in self._sent_ids), request is not None, is_reconnect)
-        self._prepared.append(ShufflePrepared(connection, shuffle, request))
+        self._connections.send(connection, shuffle)
         if request is None:
             self._connections.requests.start(connection, _SHUFFLE)
             # The partner takes a fresh entry for this peer, so this peer gives up its entry for the partner.
@@ -257,10 +263,9 @@ class Membership(Component):
 
     def _merge(self, entries: list[tuple[Contact, int]]) -> None:
         """Add `entries` in place of those that were sent, which keeps in-degrees even."""
-        ledger = self._writer.state.ledger
+        local = self._local
         for contact, age in entries:
-            observation = ledger.observations.get(contact.peer_id)
-            if contact.address is None or contact.peer_id == ledger.peer_id or (observation and observation.has_left):
+            if contact.address is None or contact.peer_id == local.peer_id or local.has_peer_left(contact.peer_id):
                 continue
             self._incompatible.observe_contact(contact)
             if self._incompatible.is_blocked(contact.address):
@@ -284,8 +289,12 @@ class Membership(Component):
 
     def _save(self) -> None:
         """Save a view that is filling at once. In a full one, most saved contacts stay useful for long."""
-        saved = self._writer.state.contacts
+        saved = self._local.saved_contacts
         lost = [*self._lost, *self._incompatible.list_addresses()][:_MAX_SAVED_LOST_COUNT]
-        current = SavedContacts(tuple(self.list_contacts()), tuple(sorted(lost)), self.rendezvous)
-        if current != saved and (len(saved.view) < tuning.SHUFFLE_SIZE or self._rng.random() < 1 / 4):
-            self._writer.write(current)
+        view, has_same_lost = self.list_contacts(), set(lost) == set(saved.lost)
+        is_recent = self._clock.now < self._saved_at + _STABLE_SAVE_ROUNDS * self._clock.period_s
+        if has_same_lost and (set(view) == set(saved.view) or (is_recent and self._is_stable)):
+            return
+        if len(saved.view) < tuning.SHUFFLE_SIZE or self._rng.random() < 1 / 4:
+            self._saved_at = self._clock.now
+            self._local.save_contacts(SavedContacts(tuple(view), tuple(sorted(lost)), self.rendezvous))

@@ -1,6 +1,6 @@
 """The delays that show overload: of this peer's own timers, and of each other peer's replies.
 
-A timeout under overload closes a working connection, and the handshakes and regrouping that follow add to the load.
+A timeout under overload closes a working connection, and the handshakes and failovers that follow add to the load.
 The few peers that serve many others are the slowest, so the replies of quick peers must not erase their round trips.
 """
 
@@ -22,7 +22,7 @@ class OverloadDetector:
         # By `Connection.remote_key`, in the order of their last measurement.
         self._round_trips_s = BoundedDict[str | int | None, float](_MAX_MEASURED_PEER_COUNT)
         self._median_round_trip_s = self._last_round_trip_s = self._stall_s = 0.0
-        # A slow average of the delay. It covers the regrouping that follows a long overload.
+        # A slow average of the delay. It covers the failovers that follow a long overload.
         self._sustained_delay_s = 0.0
 
     @property

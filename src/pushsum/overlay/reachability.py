@@ -13,22 +13,17 @@ from pushsum.base import tuning
 from pushsum.base.hosts import is_ipv6, is_wildcard, join_address, split_address
 from pushsum.base.limits import compute_backoff_s
 from pushsum.overlay.connections import Connection
-from pushsum.overlay.context import Component, PeerContext
+from pushsum.overlay.context import OverlayComponent, OverlayContext
 from pushsum.overlay.membership import Membership
-from pushsum.wire.configuration import Capability, Connectivity, GroupConfiguration
-from pushsum.wire.messages import Addresses, DialBackRequest, Hello
+from pushsum.wire.messages import Addresses, DialBackRequest, PeerHello
 
 _DIAL_BACK = "dial back"
-# With more public peers in the view, another one introduces the members of a group whose owners have failed.
-_MAX_STANDBY_CONTACT_COUNT = 3
-# The punching members to which each other one stays connected. One of them may suspend just before a failure.
-_INTRODUCER_COUNT = 2
 _logger = logging.getLogger(__name__)
 
 
-class Reachability(Component):
+class Reachability(OverlayComponent):
     def __init__(
-        self, context: PeerContext, membership: Membership, listen_address: str | None, alternate_address: str | None
+        self, context: OverlayContext, membership: Membership, listen_address: str | None, alternate_address: str | None
     ) -> None:
         super().__init__(context)
         self._membership = membership
@@ -45,13 +40,15 @@ class Reachability(Component):
         self._dial_back_at = self._clock.now
         self._failed_dial_back_count = 0
         self._rendezvous: Connection | None = None
-        self._keepalive_at = self._rendezvous_dial_at = self._standby_at = self._clock.now
+        self._keepalive_at = self._rendezvous_dial_at = self._clock.now
+        if self._connections.is_seed:
+            self._set_public(True)
 
     @property
     def is_public(self) -> bool:
         return self._connections.addresses.public is not None
 
-    def handle_hello(self, connection: Connection, hello: Hello) -> None:
+    def handle_hello(self, connection: Connection, hello: PeerHello) -> None:
         if connection.connection_id < 0:
             # A peer behind the same router can dial a wildcard listener that nobody else can.
             # Without a dialed connection no dial-back could ever correct an earlier failure.
@@ -68,14 +65,14 @@ class Reachability(Component):
             ):
                 self._set_rendezvous(connection)
 
-    def handle_probe(self, connection: Connection, hello: Hello) -> None:
+    def handle_probe(self, connection: Connection, hello: PeerHello) -> None:
         """Record the inbound probe `connection` as a dial-back, or else as a neighbor's IPv6 address."""
-        if self._dial_back is not None and self._dial_back[0].contact.peer_id == hello.lineage.peer_id:
+        if self._dial_back is not None and self._dial_back[0].contact.peer_id == hello.peer_id:
             self._connections.complete_request(self._dial_back[0], _DIAL_BACK)
             self._dial_back, self._failed_dial_back_count = None, 0
             self._dial_back_at = self._clock.now + tuning.DIAL_BACK_ROUNDS * self._clock.period_s
             self._set_public(True)
-        elif (neighbor := self._connections.get_by_peer_id(hello.lineage.peer_id)) is not None:
+        elif (neighbor := self._connections.get_by_peer_id(hello.peer_id)) is not None:
             kept = [address for address in neighbor.punch_addresses if not is_ipv6(address)]
             neighbor.punch_addresses = (*kept, *filter(is_ipv6, connection.punch_addresses))
 
@@ -90,29 +87,6 @@ class Reachability(Component):
             self._advance_dial_back(split_address(self._listen_address)[1])
         if not self.is_public:
             self._keep_rendezvous()
-
-    def keep_standby_connection(self, configuration: GroupConfiguration) -> None:
-        """Stay connected to two punching members, which can introduce the others if the public peers fail."""
-        clock = self._clock
-        if (
-            self.is_public
-            or clock.now < self._standby_at
-            or self._membership.contact_count > _MAX_STANDBY_CONTACT_COUNT
-        ):
-            return
-        self._standby_at = clock.now + self._keepalive_interval_s
-        contacts = {
-            each.contact.peer_id: each.contact
-            for each in configuration.members
-            if each.connectivity is Connectivity.PUNCHING and each.capability > Capability.LEAVING
-        }
-        # Every member is connected to these already.
-        sender_ids = contacts.keys() & {configuration.coordinator.peer_id, *configuration.owner_ids}
-        for peer_id in sorted(contacts.keys() - sender_ids)[: max(0, _INTRODUCER_COUNT - len(sender_ids))]:
-            if peer_id == self._state.ledger.peer_id:
-                break
-            if (connection := self._connections.connect(contacts[peer_id])) and not connection.is_relayed:
-                self._connections.send_keepalive(connection)
 
     @property
     def _keepalive_interval_s(self) -> float:
@@ -159,14 +133,14 @@ class Reachability(Component):
             self._membership.sample(1)
 
     def _list_dialed(self) -> list[Connection]:
-        return [each for each in self._connections if each.dialed_address is not None]
+        return [each for each in self._connections.list_all() if each.dialed_address is not None]
 
     def _observe_own_address(self, connection: Connection, address: str) -> None:
         host, port = split_address(address)
         if self._observed_hosts.get(is_ipv6(address), host) != host:
             self._dial_back_at, self.is_symmetric, self._observed_port = -math.inf, False, None
             # Connections from the previous address are dead, and nothing tells either end.
-            for each in self._connections:
+            for each in self._connections.list_all():
                 self._connections.confirm_alive(each)
         elif self._observed_hosts and is_ipv6(address) not in self._observed_hosts:
             self._dial_back_at = -math.inf

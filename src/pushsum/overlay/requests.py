@@ -7,6 +7,7 @@ stays silent for the timeout while anything is awaited has failed.
 
 import math
 from collections.abc import Hashable
+from typing import Any
 
 from pushsum.base import tuning
 from pushsum.base.limits import compute_backoff_s
@@ -19,7 +20,7 @@ from pushsum.wire.messages import Ping
 
 
 class Requests:
-    def __init__(self, clock: Clock, effects: Effects) -> None:
+    def __init__(self, clock: Clock, effects: Effects[Any]) -> None:
         self._clock = clock
         self._effects = effects
         # The connections that may be awaiting something, in a dict for its order.

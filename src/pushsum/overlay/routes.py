@@ -14,7 +14,7 @@ next request for that peer starts again from IDLE. The review of a working tunne
 import enum
 from dataclasses import dataclass, field
 
-from pushsum.ledger.shares import Contact
+from pushsum.base.contacts import Contact
 from pushsum.overlay.connection import Connection
 from pushsum.wire.messages import RouteReply
 
@@ -26,7 +26,7 @@ class RouteState(enum.Enum):
     PUNCHING = enum.auto()
     FINDING_RELAY = enum.auto()
     TUNNELING = enum.auto()
-    # The neighbors search for a chain of relays; see `introducer.py`.
+    # The neighbors search for a path, for an introduction or a chain of relays; see `introducer.py`.
     CHAINING = enum.auto()
     CONNECTED = enum.auto()
     FAILED = enum.auto()
@@ -86,6 +86,7 @@ TRANSITIONS: dict[RouteState, dict[RouteEvent, RouteState]] = {
         RouteEvent.ABANDONED: RouteState.IDLE,
     },
     RouteState.CHAINING: {
+        RouteEvent.PUNCH_INTRODUCED: RouteState.PUNCHING,
         RouteEvent.TUNNEL_INTRODUCED: RouteState.TUNNELING,
         RouteEvent.HELLO_RECEIVED: RouteState.CONNECTED,
         RouteEvent.STEP_FAILED: RouteState.FAILED,

@@ -34,14 +34,14 @@ class Timeouts:
 
     # A peer that was heard this recently is alive without a ping.
     recently_heard_s = _Interval(failure=1 / 8)
-    # A large message that has made progress this recently is still in transit.
-    recent_progress_s = _Interval(base=1 / 4)
     # A ping follows a request that is unanswered for this long.
     request_s = _Interval(failure=1 / 2)
     # A ping is repeated after this long, if other messages have kept its connection open.
     lost_ping_s = _Interval(failure=2)
     # With a round trip above this, dials that can wait do.
     congested_round_trip_s = _Interval(base=1 / 2)
+    # Added to the timeout of the only direct connection of a peer behind NAT, and of the tunnels on it.
+    last_connection_s = _Interval(base=1)
     # The longest timeout of a dial that has not reached its host: a device that has been offline must soon dial again.
     max_dial_s = _Interval(base=4)
 
@@ -51,46 +51,15 @@ class Timeouts:
     route_step_s = _Interval(failure=1 / 3)
     # A younger tunnel has just followed a failed punch, so its review does not punch again.
     new_tunnel_s = _Interval(failure=2)
-    # The first review of a tunnel. Most tunnels to other groups are never used, and close before theirs.
-    member_tunnel_review_s = _Interval(failure=1 / 2)
+    # The first review of a tunnel. Most tunnels to peers that are not partners are never used, and close before theirs.
+    partner_tunnel_review_s = _Interval(failure=1 / 2)
     other_tunnel_review_s = _Interval(failure=8)
     # The longest interval between reviews: normally, and while the tunnel's relay is full.
     max_tunnel_review_s = _Interval(failure=64)
     full_relay_review_s = _Interval(failure=2)
+    # By this time, both ends of a tunnel have connected to a new public partner.
+    new_partner_s = _Interval(failure=2)
     # A possible relay whose connection is idle for this long gets a keepalive.
     relay_poll_s = _Interval(base=2)
     # A site at which no enrolled peer has answered gets one more attempt in this time.
     unverified_refill_s = _Interval(base=8)
-
-    # Shares
-
-    # After this long without a receiver, its former group is asked for a successor.
-    successor_search_s = _Interval(failure=2)
-    # How long a leaver waits for its coordinator to move its weight.
-    handover_weight_s = _Interval(base=2.5)
-
-    # Groups
-
-    # The interval of a member's reports, and how long it follows a coordinator that answers none.
-    report_interval_s = _Interval(base=1 / 4)
-    coordinator_silence_s = _Interval(failure=2)
-    # A reply that takes longer has been queued behind a payload.
-    unqueued_reply_s = _Interval(failure=1 / 4)
-    # How long a group looks for its next coordinator.
-    failover_s = _Interval(failure=4)
-    # How long a slow coordinator keeps its role while weight is in transit.
-    coordinator_weight_s = _Interval(failure=4)
-    # A coordinator pings a member that is silent for this long.
-    member_ping_s = _Interval(failure=1 / 3)
-    # How long a new member has to punch, before it counts as dependent on relays.
-    new_member_s = _Interval(failure=2)
-    # Within this time, a group stops counting a member that has gone elsewhere.
-    member_drop_s = _Interval(base=1.25)
-    # A member tries a disconnected owner this often, and reports it as unreachable after the second interval.
-    owner_check_s = _Interval(failure=1 / 8)
-    owner_unreachable_s = _Interval(failure=2)
-    # How long a new owner waits for the previous owner's sum before it gossips.
-    sum_transfer_s = _Interval(failure=1 / 4)
-    # How long a gossip exchange keeps others out: while it dials, and once its offer is sent.
-    gossip_dial_s = _Interval(failure=1 / 8)
-    gossip_exchange_s = _Interval(failure=1 / 2)

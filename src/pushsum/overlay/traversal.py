@@ -11,10 +11,10 @@ import math
 from collections.abc import Sequence
 
 from pushsum.base import tuning
+from pushsum.base.contacts import Contact
 from pushsum.base.limits import BoundedDict, compute_backoff_s
-from pushsum.ledger.shares import Contact
 from pushsum.overlay.connections import Connection
-from pushsum.overlay.context import Component, PeerContext
+from pushsum.overlay.context import OverlayComponent, OverlayContext
 from pushsum.overlay.introducer import Introducer, find_known_address
 from pushsum.overlay.relay_selection import RelaySelection
 from pushsum.overlay.routes import TRANSITIONS, Route, RouteEvent, RouteRole, RouteState
@@ -32,12 +32,12 @@ _NO_ROUTE = "no neighbor is connected to it"
 _MAX_UNPUNCHABLE_COUNT = 1024
 
 
-class Traversal(Component):
-    def __init__(self, context: PeerContext) -> None:
+class Traversal(OverlayComponent):
+    def __init__(self, context: OverlayContext) -> None:
         super().__init__(context)
         self._selection = RelaySelection(context)
         self.targets = TargetFilter(self._clock, self._connections)
-        self._introducer = Introducer(context, self.targets)
+        self.introducer = Introducer(context, self.targets)
         # By peer id, the routes through neighbors, whose number is limited, and those that are still DIALING.
         self._routes: dict[int, Route] = {}
         self._dialing_routes: dict[int, Route] = {}
@@ -46,6 +46,10 @@ class Traversal(Component):
         self.has_punched = False
         self._test_count = 0
         self._test_at = self._review_at = self._clock.now
+
+    @property
+    def has_routes(self) -> bool:
+        return bool(self._routes)
 
     def connect(self, contact: Contact) -> None:
         """Connect to `contact` through neighbors. If it has an address, wait for the caller's dial to fail first."""
@@ -82,7 +86,7 @@ class Traversal(Component):
         if self._clock.now >= self._review_at and self._connections.has_handshake_budget:
             self._review_tunnels()
         self._advance_dials()
-        self._introducer.advance()
+        self.introducer.advance()
         for peer_id, route in list(self._routes.items()):
             connection = self._connections.get_by_peer_id(peer_id)
             if connection is not route.replaced:
@@ -101,9 +105,9 @@ class Traversal(Component):
 
     def handle_route_request(self, connection: Connection, request: RouteRequest) -> None:
         target = self._connections.get_by_peer_id(request.peer_id)
-        can_relay = target is not None and self._introducer.can_relay(connection, target)
+        can_relay = target is not None and self.introducer.can_relay(connection, target)
         reply = RouteReply(
-            request.peer_id, target is not None, can_relay, self._connections.load, self._connections.relay_count
+            request.peer_id, target is not None, can_relay, self._connections.load, self._connections.relay_load
         )
         self._connections.send(connection, reply)
 
@@ -114,13 +118,13 @@ class Traversal(Component):
             route.replies[connection.contact.peer_id] = reply
 
     def handle_introduction_request(self, connection: Connection, request: IntroductionRequest) -> None:
-        self._introducer.handle_request(connection, request)
+        self.introducer.handle_request(connection, request)
 
     def handle_introduction(
         self, via: Connection, introduction: Introduction, own_peer_id: int, is_public: bool
     ) -> None:
         if introduction.return_path:
-            self._introducer.forward_introduction(via, introduction)
+            self.introducer.forward_introduction(via, introduction)
             return
         contact, connections = introduction.contact, self._connections
         route = self._routes.get(contact.peer_id)
@@ -151,6 +155,7 @@ class Traversal(Component):
 
     def _apply_event(self, route: Route, event: RouteEvent) -> None:
         """Move `route` to the state that `TRANSITIONS` has for `event`, and start that state's step."""
+        previous_state = route.state
         state = route.state = TRANSITIONS[route.state][event]
         if state in (RouteState.IDLE, RouteState.CONNECTED, RouteState.FAILED):
             self._routes.pop(route.contact.peer_id, None)
@@ -161,7 +166,7 @@ class Traversal(Component):
         if state in (RouteState.FINDING_INTRODUCER, RouteState.FINDING_RELAY):
             self._start_search(route)
         elif state is RouteState.CHAINING:
-            self._request_chain(route)
+            self._request_chain(route, may_punch=previous_state is RouteState.FINDING_INTRODUCER)
 
     def _advance_dials(self) -> None:
         """Start the search for a relay to each public peer whose dial has failed or stalled. The dial continues."""
@@ -177,7 +182,7 @@ class Traversal(Component):
                 self._fail(dial, RouteEvent.RULED_OUT, "its protocol is incompatible")
             elif self._needs_relay(dial) and len(self._routes) < tuning.MAX_TRAVERSAL_COUNT:
                 del self._dialing_routes[peer_id]
-                if (address := find_known_address(self._state, dial.contact)) and address != dial.contact.address:
+                if (address := find_known_address(self._local, dial.contact)) and address != dial.contact.address:
                     connections.dial(address, peer_id)
                 self._apply_event(dial, RouteEvent.STEP_FAILED)
 
@@ -244,9 +249,8 @@ class Traversal(Component):
     def _start_search(self, route: Route) -> None:
         route.token, route.connection = 0, None
         count = tuning.SAMPLE_COUNT * (2 if route.state is RouteState.FINDING_RELAY else 1)
-        candidates = [each for each in self._connections if route.contact.peer_id in each.named_ids][-count:]
-        if (carrier := self._find_replaced_carrier(route)) is not None:
-            candidates = [carrier]
+        carrier = self._find_replaced_carrier(route)
+        candidates = [carrier] if carrier is not None else []
         if not candidates or route.state is RouteState.FINDING_RELAY:
             candidates += self._selection.sample_neighbors(route.contact, count, carrier)
         for connection in candidates:
@@ -268,11 +272,11 @@ class Traversal(Component):
             if reply
             and (reply.can_relay if is_relayed else reply.can_introduce)
             and (connection := self._connections.get_by_peer_id(peer_id))
-            and (carrier is None or not is_relayed or self._selection.is_better(connection, carrier, route.contact))
+            and (carrier is None or not is_relayed or self._selection.is_better(connection, carrier))
         ]
         # Public peers are few, so a relay that is one of them is compared with the other end's rendezvous.
         needs_more = not usable or (is_relayed and all(each.contact.address for each in usable))
-        needs_more &= carrier is None or carrier.load >= tuning.FULL_LOAD
+        needs_more &= carrier is None or carrier.is_full
         is_late = self._clock.is_due(route.deadline)
         is_waiting = None in route.replies.values() and not is_late
         if needs_more and not is_waiting and self._ask_rendezvous(route):
@@ -280,7 +284,7 @@ class Traversal(Component):
         if is_waiting and (is_relayed or not usable):
             return
         if usable:
-            via = min(usable, key=lambda each: self._selection.compute_cost(each, route.contact))
+            via = min(usable, key=self._selection.compute_cost)
             via.relay_count += is_relayed
             route.token = self._generate_token()
             self._apply_event(route, RouteEvent.NEIGHBOR_FOUND)
@@ -298,24 +302,30 @@ class Traversal(Component):
             or connections.dials.has_failed(contact.rendezvous)
             or any(reply and reply.can_introduce for reply in route.replies.values())
         )
-        return may_be_running and bool(connections) and route.role is RouteRole.INITIATOR and route.replaced is None
+        is_initiator = route.role is RouteRole.INITIATOR
+        return may_be_running and bool(connections.list_all()) and is_initiator and route.replaced is None
 
-    def _request_chain(self, route: Route) -> None:
+    def _request_chain(self, route: Route, *, may_punch: bool) -> None:
         contact, connections = route.contact, self._connections
-        # Most such peers are gone. So nothing waits for the outcome, and only a repeated route searches far.
-        visit_count = MAX_CHAIN_VISIT_COUNT if connections.has_failed(contact, -math.inf) else 1
-        connections.dials.record_failure(contact.peer_id, _NO_ROUTE)
+        is_punch = may_punch and self.has_punched and any(contact.peer_id in each.named_at for each in connections)
+        # Most other peers are gone. So nothing waits for the outcome, and only a repeated route searches far.
+        visit_count = MAX_CHAIN_VISIT_COUNT if is_punch or connections.has_failed(contact, -math.inf) else 1
+        if not is_punch:
+            connections.dials.record_failure(contact.peer_id, _NO_ROUTE)
         route.token = self._generate_token()
-        self._introducer.extend_chain(route.token, RelayChain(contact, visit_count))
+        request = IntroductionRequest(contact.peer_id, route.token, is_relayed=not is_punch)
+        self.introducer.extend_chain(request, RelayChain(contact, visit_count))
 
     def _generate_token(self) -> int:
         return self._rng.getrandbits(62) + 1
 
     def _ask_rendezvous(self, route: Route) -> bool:
         """Return whether an answer from the other end's rendezvous is still to come."""
-        address = route.contact.rendezvous
-        connection = next((each for each in self._connections if address and each.contact.address == address), None)
-        if address is None or (connection is not None and connection.contact.peer_id in route.replies):
+        if (address := route.contact.rendezvous) is None:
+            return False
+        members = (each for each in self._connections if each.contact.address == address)
+        connection = self._connections.find_seed(address) or next(members, None)
+        if connection is not None and connection.contact.peer_id in route.replies:
             return False
         if connection is not None:
             self._ask_for_route(route, connection)
@@ -324,7 +334,7 @@ class Traversal(Component):
         if not route.has_dialed_rendezvous:
             route.has_dialed_rendezvous = True
             self._connections.dial(address)
-        return self._connections.dials.get(address) is not None
+        return self._connections.dials.get(address) is not None and not self._connections.dials.has_failed(address)
 
     def _end_step(self, route: Route) -> None:
         if route.connection is not None:

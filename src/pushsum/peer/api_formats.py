@@ -8,13 +8,13 @@ from typing import Any, Generic, TypeVar
 
 from pushsum.base.arrays import Buffer, Tensors
 from pushsum.base.documents import MAX_DOCUMENT_SIZE_BYTES
+from pushsum.codec.generations import MAX_GENERATION_FILE_SIZE_BYTES
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.metrics_results import FleetMetrics, MetricsWindow, MetricValue
 from pushsum.fleet.signed_settings import SignedSettings
-from pushsum.ledger.audit import LEDGER_REPORT_SERIALIZER
-from pushsum.ledger.generations import MAX_GENERATION_FILE_SIZE_BYTES
-from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
-from pushsum.settings import SwarmSettings
+from pushsum.metrics.results import FleetMetrics, MetricsWindow, MetricValue
+from pushsum.network.audit_reports import decode_report, encode_report
+from pushsum.results import Estimate, JoinReceipt, Receipt, Status
+from pushsum.settings import decode_setting_values
 from pushsum.tensors.safetensors_io import decode_safetensors, encode_safetensors, get_max_encoded_size
 
 T_co = TypeVar("T_co", covariant=True)
@@ -82,16 +82,6 @@ def _decode_join_receipt(body: Buffer) -> JoinReceipt:
     return JoinReceipt(fields["weight"], tensors or None, fields["generation"])
 
 
-def _encode_rebase(rebase: Rebase) -> list[Buffer]:
-    receipt_text = json.dumps(dataclasses.asdict(rebase.receipt))
-    return encode_safetensors(rebase.delta, _build_metadata(rebase, "is_correction") | {"receipt": receipt_text})
-
-
-def _decode_rebase(body: Buffer) -> Rebase:
-    delta, fields = _decode_tensors(body)
-    return Rebase(delta, Receipt(**fields["receipt"]), fields["is_correction"])
-
-
 def _encode_update(arguments: Arguments) -> tuple[list[Buffer], dict[str, int]]:
     # In name order, the peer can use the request body as its flat vector.
     parts = encode_safetensors(dict(sorted(arguments["delta"].items())))
@@ -126,7 +116,7 @@ def _parse_status(fields: dict[str, Any]) -> Status:
 
 
 def _parse_settings(fields: dict[str, Any]) -> SignedSettings:
-    return SignedSettings(fields["version"], SwarmSettings(**fields["swarm"]), fields["app"])
+    return SignedSettings(fields["version"], decode_setting_values(fields["swarm"]), fields["app"])
 
 
 def _parse_fleet_metrics(fields: dict[str, Any]) -> FleetMetrics:
@@ -157,8 +147,7 @@ NO_RESULT: ResultFormat[None] = ResultFormat(lambda _: (), lambda _: None)
 BYTES: ResultFormat[bytes] = ResultFormat(lambda data: [data], bytes)
 ESTIMATE = ResultFormat(_encode_estimate, _decode_estimate)
 JOIN_RECEIPT = ResultFormat(_encode_join_receipt, _decode_join_receipt)
-REBASE = ResultFormat(_encode_rebase, _decode_rebase)
-LEDGER_REPORT = ResultFormat(LEDGER_REPORT_SERIALIZER.encode, LEDGER_REPORT_SERIALIZER.decode)
+LEDGER_REPORT = ResultFormat(encode_report, decode_report)
 RECEIPT = _create_json_format(lambda fields: Receipt(**fields))
 STATUS = _create_json_format(_parse_status)
 SETTINGS = _create_json_format(_parse_settings)

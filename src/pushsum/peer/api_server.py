@@ -1,5 +1,6 @@
 """The local API: one route for each operation, and Prometheus metrics. docs/api.md specifies the requests."""
 
+import contextlib
 import json
 from functools import partial
 from http import HTTPStatus
@@ -8,6 +9,7 @@ from typing import Any
 from pushsum.base.documents import DocumentKind
 from pushsum.errors import InvalidInputError
 from pushsum.peer.api_formats import RECEIPT
+from pushsum.peer.default_generation import resolve_generation
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes
 from pushsum.peer.operations import (
@@ -58,11 +60,13 @@ class ApiServer:
             if parameter.encoding is not Encoding.BODY:
                 arguments[parameter.name] = await self._decode_argument(parameter, request)
         is_client = CLIENT_HEADER in request.headers
-        if operation is SUBMIT_UPDATE:
-            arguments["form_id"] = request.form_parameters["update_id"]
-            if arguments["generation"] is None and not is_client:
-                arguments["generation"] = self._read_generation
-        result = await self._driver.execute_operation(operation, operation.convert_arguments(arguments))
+        with contextlib.ExitStack() as stack:
+            if operation is SUBMIT_UPDATE:
+                arguments["form_id"] = request.form_parameters["update_id"]
+                if arguments["generation"] is None and not is_client:
+                    arguments["generation"] = self._read_generation
+                arguments["generation"] = stack.enter_context(resolve_generation(arguments["generation"]))
+            result = await self._driver.execute_operation(operation, operation.convert_arguments(arguments))
         if isinstance(result, Estimate) and not is_client:
             self._read_generation = result.generation
         if result is None:

@@ -8,20 +8,23 @@ import contextlib
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Any, Protocol
+from typing import Any, Generic, Protocol, TypeVar
 
 from pushsum.base.documents import DocumentKind, SignedDocument
+from pushsum.base.phases import Throttle
 from pushsum.errors import InvalidInputError, PushsumError, StorageError
-from pushsum.ledger.state import PeerState
 from pushsum.network.events import Connected, Disconnected, FrameReceived, MessageReceived, NetworkEvent, VersionRefused
-from pushsum.node.core import PeerCore
-from pushsum.node.handover import Throttle
 from pushsum.overlay.effects import Effects, Opening
+from pushsum.peer.core_protocol import Core
 from pushsum.serialization import DecodeError
 from pushsum.wire.messages import MESSAGE_SERIALIZER, Message
 
+CoreT = TypeVar("CoreT", bound=Core)
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
 MAX_INLINE_PARAMETER_COUNT = 100_000
+# A burst of updates ends after a pause of about three times what saving one takes, or after this many rounds.
+_BURST_PAUSE_S_PER_PARAMETER, _BURST_PAUSE_S_PER_TENSOR = 3e-8, 1.5e-4
+_MAX_BURST_ROUNDS = 0.25
 
 
 class Pending:
@@ -35,9 +38,12 @@ PENDING = Pending()
 class Call:
     """An application call. It is polled in every batch until it returns a value or raises a PushsumError."""
 
-    poll: Callable[[PeerCore, float], Any]
+    # Takes the processor's core and the time.
+    poll: Callable[[Any, float], Any]
     # A batch runs at this time at the latest, so that `poll` can time out.
     deadline: float = math.inf
+    # Whether it saves an update that no other peer waits for. A burst of such calls is sealed and published once.
+    may_start_burst: bool = False
     result: Any = PENDING
     error: PushsumError | None = None
 
@@ -58,7 +64,7 @@ class BatchOutput:
 
 
 class RecordStore(Protocol):
-    def save(self, effects: Effects, state: PeerState) -> None:
+    def save(self, effects: Effects[Any], state: Any) -> None:
         """Save `effects.records` atomically, and durably if `effects.must_sync`. `state` includes them."""
 
 
@@ -75,7 +81,7 @@ class VerifiedDocuments(Protocol):
         """Repeat each save that has raised StorageError."""
 
 
-class BatchProcessor:
+class BatchProcessor(Generic[CoreT]):
     """Runs `core`, saves its records in `store`, and installs what it receives in `documents`. Not thread-safe.
 
     With a `slowdown` above 1, rounds start that many periods apart, offset by the fraction `round_phase` of that.
@@ -83,7 +89,7 @@ class BatchProcessor:
 
     def __init__(
         self,
-        core: PeerCore,
+        core: CoreT,
         store: RecordStore,
         documents: VerifiedDocuments,
         slowdown: float,
@@ -95,6 +101,8 @@ class BatchProcessor:
         self._documents = documents
         self._slowdown = slowdown
         self._earliest_round_time = now + round_phase * self._slow_round_period_s
+        # The start of the last burst, and its end unless a further update comes first.
+        self._burst = -math.inf, -math.inf
 
     @property
     def _slow_round_period_s(self) -> float:
@@ -102,7 +110,7 @@ class BatchProcessor:
 
     def get_deadline(self) -> float:
         """Return the latest time at which to run the next batch."""
-        return min(self.core.get_deadline(), self._get_round_deadline() + self.core.round_slack_s)
+        return max(self._burst[1], min(self.core.get_deadline(), self._get_round_deadline() + self.core.round_slack_s))
 
     def process_batch(
         self, events: list[NetworkEvent], calls: list[Call], throttle: Throttle, bytes_sent: int, now: float
@@ -113,6 +121,7 @@ class BatchProcessor:
         `now` is when the events were collected. A later time could expire a timeout whose answer has just arrived.
         """
         refused_ids: list[int] = []
+        is_in_burst = self._update_burst(events, calls, now)
         self.core.record_bytes_sent(bytes_sent)
         has_new_documents = self.core.apply_documents(self._documents.list_documents(), now)
         events.reverse()
@@ -131,11 +140,12 @@ class BatchProcessor:
             self._earliest_round_time = now + self._slow_round_period_s
             with contextlib.suppress(StorageError):
                 self._documents.save_documents()
-        self.core.advance(now)
+        if not is_in_burst:
+            self.core.advance(now)
         for call in calls:
             self._poll_call(call, now)
         # A small update and its upload then share one sync. A large one gets its receipt first.
-        is_small = self.core.state.schema.size <= MAX_INLINE_PARAMETER_COUNT
+        is_small = self.core.schema.size <= MAX_INLINE_PARAMETER_COUNT
         if calls and is_small and self.core.phase == "active" and self.core.get_deadline() <= now:
             self.core.advance(now)
             for call in calls:
@@ -145,7 +155,19 @@ class BatchProcessor:
         self._save_effects(effects)
         return BatchOutput(has_new_documents, effects.openings, effects.sends, refused_ids + effects.closes)
 
-    def _save_effects(self, effects: Effects) -> None:
+    def _update_burst(self, events: list[NetworkEvent], calls: list[Call], now: float) -> bool:
+        """Start, extend or end a burst. Return whether this batch continues one, and so only saves its updates."""
+        size, (started_at, ends_at) = self.core.schema.size, self._burst
+        if size <= MAX_INLINE_PARAMETER_COUNT or events or not calls or not all(each.may_start_burst for each in calls):
+            self._burst = -math.inf, -math.inf
+            return False
+        started_at = started_at if now < ends_at else now
+        max_ends_at = started_at + _MAX_BURST_ROUNDS * self.core.settings.round_period_s
+        pause_s = _BURST_PAUSE_S_PER_PARAMETER * size + _BURST_PAUSE_S_PER_TENSOR * len(self.core.schema.specs)
+        self._burst = started_at, min(now + pause_s, max_ends_at)
+        return now < ends_at
+
+    def _save_effects(self, effects: Effects[Any]) -> None:
         """Save the records of `effects`. Tests replace this method to check that sending first is detected."""
         self._store.save(effects, self.core.state)
 
@@ -166,7 +188,9 @@ class BatchProcessor:
             else:
                 self.core.handle_message(connection_id, message, now)
         elif isinstance(event, Connected):
-            self.core.handle_connected(connection_id, event.remote_host, now, event.remote_port, event.local_address)
+            self.core.handle_connected(
+                connection_id, event.remote_host, now, event.remote_port, event.local_address, event.remote_name
+            )
         elif isinstance(event, VersionRefused):
             self.core.handle_version_refusal(connection_id, event.error, now)
         elif isinstance(event, Disconnected):

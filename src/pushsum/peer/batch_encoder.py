@@ -8,8 +8,9 @@ import time
 from dataclasses import dataclass
 
 from pushsum.base.arrays import Buffer
+from pushsum.base.phases import Throttle
+from pushsum.core.share_core import ShareCore
 from pushsum.network.events import NetworkEvent
-from pushsum.node.handover import Throttle
 from pushsum.peer.batch import BatchOutput, BatchProcessor, Call
 from pushsum.peer.budget_tracker import BudgetTracker
 from pushsum.wire.messages import MESSAGE_SERIALIZER
@@ -27,7 +28,7 @@ class EncodedBatch:
 class BatchEncoder:
     """Runs the batches of `processor` within `budget`, on a device that computes `slowdown` times slower."""
 
-    def __init__(self, processor: BatchProcessor, slowdown: float, budget: BudgetTracker | None) -> None:
+    def __init__(self, processor: BatchProcessor[ShareCore], slowdown: float, budget: BudgetTracker | None) -> None:
         self.core = processor.core
         self._processor = processor
         self._slowdown = slowdown
@@ -43,14 +44,13 @@ class BatchEncoder:
         start_cpu_s = time.thread_time() if self._slowdown > 1 else 0.0
         throttle = self._budget.schedule.update_throttle(now) if self._budget else Throttle.NONE
         output = self._processor.process_batch(events, calls, throttle, bytes_sent, now)
-        # A message that goes to a whole group is encoded once.
+        # A message that goes to several peers is encoded once.
         messages = {id(message): message for _, message in output.sends}
         encodings = {key: MESSAGE_SERIALIZER.encode(message) for key, message in messages.items()}
         frames = [(connection_id, encodings[id(message)]) for connection_id, message in output.sends]
         if self._budget:
+            self._budget.measure_updates(self.core.node)
             self._budget.save_usage(sum(len(part) for _, parts in frames for part in parts))
-            state = self.core.state
-            can_rebase = state.rebases.is_active(state.training.distance)
-            self._budget.update_schedule(state.schema, self.core.settings, can_rebase=can_rebase)
+            self._budget.update_schedule(self.core.schema, self.core.settings)
         stall_s = (self._slowdown - 1) * (time.thread_time() - start_cpu_s) if self._slowdown > 1 else 0.0
         return EncodedBatch(output, frames, stall_s)

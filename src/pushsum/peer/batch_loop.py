@@ -11,9 +11,10 @@ import math
 from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
+from pushsum.base.phases import FINAL_PHASES
+from pushsum.core.share_core import ShareCore
 from pushsum.errors import PeerUnavailableError, PushsumError, StorageError
 from pushsum.network.transport import Transport
-from pushsum.node.core import FINAL_PHASES, PeerCore
 from pushsum.overlay.effects import Dial, Punch, Relay, Tunnel
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, Call, Pending
 from pushsum.peer.batch_encoder import BatchEncoder, EncodedBatch
@@ -66,12 +67,16 @@ class BatchLoop:
         self._task = self._loop.create_task(self._run())
 
     def submit_call(
-        self, poll: Callable[[PeerCore, float], T | Pending], deadline: float = math.inf
+        self,
+        poll: Callable[[ShareCore, float], T | Pending],
+        deadline: float = math.inf,
+        *,
+        may_start_burst: bool = False,
     ) -> asyncio.Future[T]:
         """Return a future for the result of `poll`, which is set once its batch is saved. See `Call`."""
         self.check_running()
         future: asyncio.Future[T] = self._loop.create_future()
-        self._calls[Call(poll, deadline)] = future
+        self._calls[Call(poll, deadline, may_start_burst)] = future
         self._has_new_call = True
         self._wakeup.set()
         return future
@@ -79,6 +84,11 @@ class BatchLoop:
     def check_running(self) -> None:
         if self._is_stopping.is_set():
             raise self._error_type(self._stop_reason)
+
+    async def wait_for_shutdown(self) -> None:
+        """If the peer has failed, wait until it has released its directory, which the caller may then open again."""
+        if self._has_failed:
+            await asyncio.shield(self._task)
 
     async def close(self) -> None:
         self._stop()
@@ -141,8 +151,8 @@ class BatchLoop:
 
     def _update_limits(self) -> None:
         """Fit the transport and the worker to the core's settings, and to the model of its newest generation."""
-        state, settings = self._encoder.core.state, self._encoder.core.settings
-        schema, period_s = (state.get_newest_generation() or state).schema, settings.round_period_s
+        core, settings = self._encoder.core, self._encoder.core.settings
+        schema, period_s = core.state.get_newest_schema(), settings.round_period_s
         relay_bytes = settings.get_byte_limit("relay_bytes_per_parameter") * max(
             schema.size, _MIN_RELAY_PARAMETER_COUNT
         )

@@ -3,11 +3,12 @@
 import contextlib
 import json
 import os
+import secrets
 import socket
 from collections.abc import Mapping, Sequence
 from http import HTTPStatus
 from pathlib import Path
-from typing import Any, TypeVar, cast
+from typing import Any, SupportsFloat, TypeVar, cast
 from urllib.parse import quote
 
 import h11
@@ -15,7 +16,9 @@ import numpy as np
 
 from pushsum import errors
 from pushsum.base.arrays import Buffer
-from pushsum.errors import PeerUnavailableError
+from pushsum.errors import InvalidInputError, PeerUnavailableError
+from pushsum.metrics.recorder import convert_metric
+from pushsum.metrics.results import MetricValue
 from pushsum.peer.api_formats import RECEIPT, Arguments
 from pushsum.peer.config import check_path, check_timeout
 from pushsum.peer.front_end import FrontEnd
@@ -26,6 +29,7 @@ T = TypeVar("T")
 # Socket timeouts overflow beyond this; it stands for an infinite `timeout_s`.
 _MAX_SOCKET_TIMEOUT_S = 1e9
 _HEAD_READ_SIZE_BYTES = 4096
+_MAX_UNCONFIRMED_METRIC_COUNT = 1024
 _ERROR_TYPES = {name: value for name, value in vars(errors).items() if isinstance(value, type)}
 
 
@@ -41,9 +45,40 @@ class Client(FrontEnd):
         check_timeout("response_timeout_s", response_timeout_s)
         self.socket_path = Path(socket_path).absolute()
         self._response_timeout_s = float(response_timeout_s)
+        # By generated id, the name and the value of each `record_metric` call that got no response, oldest first.
+        self._unconfirmed_metrics: dict[str, tuple[str, MetricValue]] = {}
+
+    def record_metric(
+        self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1, *, metric_id: str | None = None
+    ) -> None:
+        # After PeerUnavailableError, the next equal call reuses the generated id, so the two calls count once.
+        if metric_id is not None:
+            super().record_metric(name, value, example_count, metric_id=metric_id)
+            return
+        metric = convert_metric(name, value, example_count)
+        metric_id = self._take_unconfirmed_id(name, metric) or secrets.token_hex(16)
+        try:
+            super().record_metric(name, metric.mean, metric.example_count, metric_id=metric_id)
+        except PeerUnavailableError:
+            self._unconfirmed_metrics[metric_id] = name, metric
+            for expired_id in list(self._unconfirmed_metrics)[:-_MAX_UNCONFIRMED_METRIC_COUNT]:
+                self._unconfirmed_metrics.pop(expired_id, None)
+            raise
+        except InvalidInputError as error:
+            # A peer of release 0.3 has no such parameter.
+            if "metric_id" not in str(error):
+                raise
+            super().record_metric(name, metric.mean, metric.example_count)
 
     def close(self) -> None:
         """Do nothing: a client holds no connection between calls, and the peer keeps running."""
+
+    def _take_unconfirmed_id(self, name: str, metric: MetricValue) -> str | None:
+        for metric_id, call in self._unconfirmed_metrics.copy().items():
+            # Another thread may have taken it. A lock could deadlock a signal handler.
+            if call == (name, metric) and self._unconfirmed_metrics.pop(metric_id, None) is not None:
+                return metric_id
+        return None
 
     def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
         parts, sizes = operation.request_format.encode(arguments)

@@ -8,8 +8,8 @@ from dataclasses import dataclass
 import numpy as np
 
 from pushsum.base.arrays import Tensors
+from pushsum.base.weights import MAX_JOINED_WEIGHT, MIN_JOINED_WEIGHT
 from pushsum.errors import InvalidInputError
-from pushsum.ledger.weights import MAX_JOINED_WEIGHT, MIN_JOINED_WEIGHT
 from pushsum.network.addresses import parse_address
 from pushsum.network.shaping import Shaping
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
@@ -34,7 +34,6 @@ class PeerConfig:
     shaping: Shaping | None = None
     constants: Mapping[str, str] | None = None
     budget: Budget | None = None
-    rebase: bool | None = None
     # For fault injection: certificate names that are refused from the first dial on.
     blocked_peers: Container[str] = frozenset()
 
@@ -57,7 +56,6 @@ class PeerConfig:
         if not isinstance(self.shaping, Shaping | None):
             raise InvalidInputError(f"shaping must be a Shaping or None, got {self.shaping!r:.100}")
         check_type("budget", self.budget, Budget, is_optional=True)
-        check_type("rebase", self.rebase, bool, is_optional=True)
         check_type("constants", self.constants, Mapping, is_optional=True)
         for name, digest in (self.constants or {}).items():
             check_type("each key of constants", name, str)

@@ -6,11 +6,11 @@ from pathlib import Path
 from pushsum.base.arrays import Buffer
 from pushsum.base.documents import DocumentKind, SignedDocument, parse_document
 from pushsum.base.private_files import write_private_file
+from pushsum.codec.generations import Generation, decode_generation, decode_generation_file
+from pushsum.core.share_core import ShareCore
+from pushsum.core.state import ShareState
 from pushsum.errors import InvalidInputError, StorageError
 from pushsum.identity.document_store import DocumentStore
-from pushsum.ledger.generations import Generation, decode_generation, decode_generation_file
-from pushsum.ledger.state import PeerState
-from pushsum.node.core import PeerCore
 from pushsum.peer.batch import PENDING, Pending
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.worker import Worker
@@ -50,7 +50,7 @@ class DocumentInstaller:
     ) -> None:
         """Save `pieces` before `document` can spread. After a crash, `recover_staged_generation` finishes that."""
 
-        def poll(core: PeerCore, now: float) -> Pending | None:
+        def poll(core: ShareCore, now: float) -> Pending | None:
             core.announce_generation(generation, now, pieces)
             return PENDING if core.state.download and core.state.download.generation == generation else None
 
@@ -67,7 +67,7 @@ class DocumentInstaller:
             raise StorageError(f"generation {document.number} is not installed: {error}") from error
 
 
-def recover_staged_generation(documents: DocumentStore, state: PeerState, data_directory: Path) -> None:
+def recover_staged_generation(documents: DocumentStore, state: ShareState, data_directory: Path) -> None:
     """Install the document of an interrupted `install_generation` if `state` has its model, and otherwise drop it."""
     if (path := data_directory / _STAGED_FILE_NAME).exists():
         document = documents.load_document(DocumentKind.GENERATION, path)
@@ -77,7 +77,7 @@ def recover_staged_generation(documents: DocumentStore, state: PeerState, data_d
         path.unlink()
 
 
-def _check_same_schema(core: PeerCore, generation: Generation) -> None:
+def _check_same_schema(core: ShareCore, generation: Generation) -> None:
     state = core.state
     if generation.number > state.generation_number and (
         difference := state.schema.describe_difference(generation.schema)

@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import dataclasses
 import logging
+import math
 import random
 import time
 from collections.abc import Callable, Container
@@ -14,6 +15,10 @@ from pushsum.base.arrays import Buffer, Tensors
 from pushsum.base.documents import DocumentKind
 from pushsum.base.floating_point import enable_subnormals
 from pushsum.base.forking import release_on_fork
+from pushsum.base.phases import FINAL_PHASES
+from pushsum.core.audit import JoinReport
+from pushsum.core.share_core import ShareCore
+from pushsum.core.state import ShareRecord, ShareState
 from pushsum.errors import (
     BudgetError,
     GenerationMismatchError,
@@ -22,17 +27,14 @@ from pushsum.errors import (
     PeerTimeoutError,
     PushsumError,
     StaleUpdateError,
-    UpdateConflictError,
 )
-from pushsum.fleet.metrics_handover import HANDOVER_TIMEOUT_S
-from pushsum.fleet.metrics_results import FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.identity.credentials import Identity, load_credentials
 from pushsum.identity.document_store import DocumentStore
-from pushsum.ledger.audit import LedgerReport
+from pushsum.metrics.results import FleetMetrics
 from pushsum.network.shaping import Shaping
 from pushsum.network.transport import Transport
-from pushsum.node.core import FINAL_PHASES, PeerCore
+from pushsum.overlay.overlay import OverlayConfig
 from pushsum.peer import model_check, startup
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, PENDING, BatchProcessor, Pending
@@ -40,6 +42,7 @@ from pushsum.peer.batch_encoder import BatchEncoder
 from pushsum.peer.batch_loop import BatchLoop
 from pushsum.peer.budget_tracker import BudgetTracker
 from pushsum.peer.config import PeerConfig
+from pushsum.peer.core_factory import create_core
 from pushsum.peer.document_installer import DocumentInstaller, recover_staged_generation
 from pushsum.peer.interface import (
     DEFAULT_SUSPEND_TIMEOUT_S,
@@ -47,11 +50,17 @@ from pushsum.peer.interface import (
     DefaultTimeout,
     compute_timeout_extension_s,
 )
-from pushsum.peer.metric_ids import load_metric_ids, save_metric_ids
 from pushsum.peer.operations import Operation
 from pushsum.peer.system_clock import read_clock
+from pushsum.peer.waits import (
+    check_update_retained,
+    describe_connectivity,
+    describe_join_timeout,
+    describe_wait,
+    find_receipt,
+)
 from pushsum.peer.worker import Worker
-from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
+from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema
@@ -59,6 +68,7 @@ from pushsum.wire.messages import get_max_message_size
 
 T = TypeVar("T")
 _FIRST_CONTACT_TIMEOUT_S = 2.0
+CLOSE_TIMEOUT_S = 2.0
 
 _logger = logging.getLogger(__name__)
 
@@ -76,10 +86,10 @@ class PeerDriver:
     model_schema: TensorSchema | None
     identity: Identity
     documents: DocumentStore
-    _core: PeerCore
+    _core: ShareCore
     _installer: DocumentInstaller
     _transport: Transport
-    _store: Store
+    _store: Store[ShareState, ShareRecord]
     _batches: BatchLoop
 
     def __init__(self) -> None:
@@ -122,11 +132,15 @@ class PeerDriver:
 
     async def execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
         """Return the result of `operation` for `arguments`, which come from its `convert_arguments`."""
-        result: T = await getattr(self, operation.name)(**arguments)
+        try:
+            result: T = await getattr(self, operation.name)(**arguments)
+        except PushsumError:
+            await self._batches.wait_for_shutdown()
+            raise
         return result
 
     async def get_estimate(self) -> Estimate:
-        return await self._batches.submit_call(PeerCore.get_estimate)
+        return await self._batches.submit_call(lambda core, now: core.get_estimate(now))
 
     async def submit_update(
         self,
@@ -135,6 +149,7 @@ class PeerDriver:
         update_id: str,
         base_round_index: int | None = None,
         as_step: bool = False,
+        compress: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
         generation: int | None = None,
@@ -142,7 +157,7 @@ class PeerDriver:
         delta_buffer: Buffer = b"",
         form_id: str | None = None,
     ) -> Receipt:
-        """Flatten `delta`, pass it to `PeerCore.submit_update` in the next batch, and return its receipt once synced.
+        """Flatten `delta`, pass it to the core's `submit_update` in the next batch, and return its receipt once synced.
 
         `delta_buffer` is memory that holds `delta` and never changes. Passing it can save a copy.
         """
@@ -158,7 +173,7 @@ class PeerDriver:
             schema = TensorSchema.from_tensors(delta)
         flat_delta = await self._worker.run(schema.flatten, delta, delta_buffer)
 
-        def submit(core: PeerCore, now: float) -> Receipt:
+        def submit(core: ShareCore, now: float) -> Receipt:
             if core.state.schema.fingerprint != schema.fingerprint and core.get_receipt(update_id) is None:
                 raise StaleUpdateError(f"the peer has just switched to generation {core.state.generation_number}")
             return core.submit_update(
@@ -167,6 +182,7 @@ class PeerDriver:
                 now,
                 base_round_index=base_round_index,
                 as_step=as_step,
+                compress=compress,
                 checkpoint=checkpoint,
                 step_weight=step_weight,
                 generation=generation,
@@ -174,7 +190,8 @@ class PeerDriver:
                 form_id=form_id,
             )
 
-        return await self._batches.submit_call(submit)
+        is_alone = not self._core.state.knows_other_peers
+        return await self._batches.submit_call(submit, may_start_burst=is_alone and not as_step)
 
     async def get_receipt(self, update_id: str) -> Receipt | None:
         return await self._batches.submit_call(lambda core, _: core.get_receipt(update_id))
@@ -186,7 +203,7 @@ class PeerDriver:
         return await self._batches.submit_call(lambda core, _: core.get_checkpoint())
 
     async def save_checkpoint(self, data: bytes, *, session_number: int | None = None) -> None:
-        def save(core: PeerCore, _: float) -> None:
+        def save(core: ShareCore, _: float) -> None:
             # A write beyond the limit would stop the peer.
             if 2 * len(data) > self._store.max_bytes_written - self._store.counters["disk_bytes_written"]:
                 raise BudgetError(f"too little remains of disk_bytes to save a checkpoint of {len(data)} bytes")
@@ -200,18 +217,10 @@ class PeerDriver:
     async def start_session(self) -> int:
         return await self._batches.submit_call(lambda core, _: core.start_session())
 
-    async def configure_rebase(self, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
-        await self._batches.submit_call(
-            lambda core, now: core.configure_rebase(now, is_enabled=is_enabled, acknowledged_index=acknowledged_index)
-        )
-
-    async def get_rebase(self) -> Rebase | None:
-        return await self._batches.submit_call(lambda core, _: core.get_rebase())
-
     async def wait_for_estimate(self, *, mixed_after: Receipt | str | None = None, timeout_s: float) -> Estimate:
         """Return the estimate once it is current and `mixed_after`, a receipt or id of this peer, is published.
 
-        Raise StaleUpdateError if that update was replaced by a generation or written off, before or during the wait.
+        Raise StaleUpdateError if that update was replaced by a generation, before or during the wait.
         """
         if isinstance(timeout_s, DefaultTimeout):
             try:
@@ -221,32 +230,24 @@ class PeerDriver:
                     raise
         receipt = None
         if mixed_after is not None:
-            receipt = await self._batches.submit_call(lambda core, _: _find_receipt(core, mixed_after))
+            receipt = await self._batches.submit_call(lambda core, _: find_receipt(core, mixed_after))
         update_index = 0 if receipt is None else receipt.update_index
 
-        def poll(core: PeerCore, now: float) -> Estimate | Pending:
-            if receipt is not None and receipt.generation != core.state.generation_number:
-                raise StaleUpdateError(
-                    f"update_id {receipt.update_id!r} was dropped with generation {receipt.generation}; "
-                    f"the peer is in generation {core.state.generation_number}"
-                )
-            if any(start < update_index <= end for start, end in core.state.written_off_updates):
-                raise StaleUpdateError(
-                    f"update {update_index} was written off with a restored or cloned data directory, on which it was "
-                    "still pending; it is in the average only if the other copy uploaded it"
-                )
+        def poll(core: ShareCore, now: float) -> Estimate | Pending:
+            if receipt is not None:
+                check_update_retained(core, receipt)
             return core.get_estimate(now) if core.has_mixed(update_index, now) else PENDING
 
         return await self._wait_for_result(
             poll,
             timeout_s,
-            lambda core, now: f"{_describe_wait(core, update_index)}: {_describe_connectivity(core, now)}",
+            lambda core, now: f"{describe_wait(update_index)}: {describe_connectivity(core, now)}",
         )
 
     async def fetch_partner_estimate(self, timeout_s: float) -> Estimate:
         request_number: int | None = None
 
-        def poll(core: PeerCore, now: float) -> Estimate | Pending:
+        def poll(core: ShareCore, now: float) -> Estimate | Pending:
             nonlocal request_number
             if (estimate := core.take_partner_estimate()) is not None:
                 self._partner_estimate_count += 1
@@ -260,11 +261,11 @@ class PeerDriver:
             return PENDING
 
         return await self._wait_for_result(
-            poll, timeout_s, lambda core, now: f"no partner sent its estimate: {_describe_connectivity(core, now)}"
+            poll, timeout_s, lambda core, now: f"no partner sent its estimate: {describe_connectivity(core, now)}"
         )
 
     async def get_status(self) -> Status:
-        def poll(core: PeerCore, now: float) -> Status:
+        def poll(core: ShareCore, now: float) -> Status:
             status = core.get_status(now)
             return self._budget.schedule.complete_status(status, now) if self._budget else status
 
@@ -280,8 +281,8 @@ class PeerDriver:
     async def get_fleet_metrics(self, window_count: int) -> FleetMetrics:
         return await self._batches.submit_call(lambda core, now: core.poll_fleet_metrics(window_count, now) or PENDING)
 
-    async def get_ledger_report(self) -> LedgerReport:
-        return await self._batches.submit_call(PeerCore.get_ledger_report)
+    async def get_ledger_report(self) -> JoinReport:
+        return await self._batches.submit_call(lambda core, now: core.get_ledger_report(now))
 
     async def get_settings(self) -> SignedSettings:
         self._batches.check_running()
@@ -306,13 +307,13 @@ class PeerDriver:
         """Cut and refuse connections by certificate name, to emulate a partition."""
         self._transport.set_blocked_peers(names)
 
-    async def close(self) -> None:
-        """Hand the fleet metrics over, and stop. Transfers are cut, which the protocol treats like a crash."""
+    async def close(self, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
+        """Hand the fleet metrics over within `timeout_s`, and stop. Transfers are cut, as by a crash."""
         try:
             with contextlib.suppress(PushsumError, TimeoutError):
                 preparation = self._batches.submit_call(lambda core, now: core.prepare_close(now))
                 handover = self._batches.submit_call(lambda core, now: core.hand_over_metrics(now) or PENDING)
-                await asyncio.wait_for(asyncio.gather(preparation, handover), HANDOVER_TIMEOUT_S)
+                await asyncio.wait_for(asyncio.gather(preparation, handover), timeout_s)
         finally:
             await self._batches.close()
 
@@ -337,45 +338,37 @@ class PeerDriver:
             self.address = startup.get_advertised_address(config.advertise, listener)
         state = await run(startup.load_state, config, credentials, self.documents.get_settings().swarm, schema, store)
         await run(recover_staged_generation, self.documents, state, data_directory)
-        self._is_new = (state.is_joining or not state.ledger.chain) and not state.receipts.count
+        self._is_new = startup.is_new_peer(state)
         settings, shaping, now = self.documents.get_settings(), config.shaping or Shaping(), read_clock()
+        alternate_address = startup.get_alternate_address(listener) if listener and config.advertise is None else None
         core = self._core = await run(
-            PeerCore,
+            create_core,
             state,
             settings.swarm,
             store,
+            OverlayConfig(self.address, tuple(config.seeds), alternate_address, config.constants),
             settings_version=settings.version,
-            address=self.address,
-            seeds=tuple(config.seeds),
             rng=random.SystemRandom(),
             now=now,
             wall_time=time.time(),
-            constants=config.constants,
             has_budget=config.budget is not None,
-            alternate_address=startup.get_alternate_address(listener)
-            if listener and config.advertise is None
-            else None,
         )
         self._resources.callback(core.release_memory)
         # It runs after the last batch, and while the directory is still locked.
         self._resources.callback(self._discard_refused_join, core, data_directory)
-        load_metric_ids(core.metric_recorder, data_directory)
-        self._resources.callback(save_metric_ids, core.metric_recorder, store, data_directory.absolute())
-        if config.rebase is not None:
-            core.configure_rebase(now, is_enabled=config.rebase)
-        await run(self._record_initial_model, core, config)
         wakeup = asyncio.Event()
         self._transport = Transport(
             credentials,
-            max_frame_size_bytes=get_max_message_size(self.schema),
+            max_frame_size_bytes=get_max_message_size(state.get_newest_schema()),
             on_event=wakeup.set,
             shaping=shaping,
             documents=self.documents,
             max_bytes_sent=self._budget.max_bytes_sent if self._budget else None,
+            max_bytes_received=self._budget.max_bytes_received if self._budget else math.inf,
         )
         if self._budget:
-            self._budget.is_exhausted = core.lacks_restart_blob
-            self._budget.start_schedule(self.schema, self.settings, lambda: self._transport.counters["bytes_sent"])
+            self._budget.is_exhausted = core.is_budget_exhausted
+            self._budget.start_schedule(self.schema, self.settings, self._transport.counters)
         processor = BatchProcessor(core, store, self.documents, shaping.slowdown, random.Random().random(), now)
         encoder = BatchEncoder(processor, shaping.slowdown, self._budget)
         self._transport.set_blocked_peers(config.blocked_peers)
@@ -392,7 +385,7 @@ class PeerDriver:
         deadline = read_clock() + min(_FIRST_CONTACT_TIMEOUT_S, config.join_timeout_s)
         seed_deadline = read_clock() + config.join_timeout_s
 
-        def poll(core: PeerCore, now: float) -> Pending | None:
+        def poll(core: ShareCore, now: float) -> Pending | None:
             # Another seed, with this peer's model, may be about to answer.
             if core.phase == "joining" and core.is_making_first_contact and now < deadline:
                 return PENDING
@@ -403,51 +396,51 @@ class PeerDriver:
             is_ready = model_check.check_opening_peer(config, core, self.model_schema, is_new=self._is_new)
             return None if is_ready and core.phase != "joining" else PENDING
 
-        def describe_timeout(core: PeerCore, now: float) -> str:
-            goal = "the model of the swarm's generation" if core.state.download else "an estimate to adopt"
-            return f"no peer sent {goal}: {_describe_connectivity(core, now)}"
+        if self._core.phase == "joining":
+            await self._wait_for_result(
+                poll, config.join_timeout_s, describe_join_timeout, "join_timeout_s", restarts_on_progress=True
+            )
+        was_awaiting_seed = await self._wait_for_first_contact()
+        await self._wait_for_result(poll, config.join_timeout_s, describe_join_timeout, "join_timeout_s")
+        if was_awaiting_seed and self._is_new:
+            await self._wait_for_first_contact()
 
-        if self._core.state.is_joining:
-            await self._wait_for_result(poll, config.join_timeout_s, describe_timeout, "join_timeout_s")
-            await self._batches.submit_call(lambda core, now: self._record_initial_model(core, config))
-        # Others should know of the join, and the peer how long it was away, before the application acts. A peer that
-        # reaches nobody opens all the same.
+    async def _wait_for_first_contact(self) -> bool:
+        """Wait until others know of the join, and the peer how long it was away. Return whether a seed is awaited.
+
+        A peer that reaches nobody opens all the same.
+        """
         deadline = read_clock() + _FIRST_CONTACT_TIMEOUT_S
-        await self._batches.submit_call(
-            lambda core, now: PENDING if core.is_making_first_contact and now < deadline else None, deadline
+        return await self._batches.submit_call(
+            lambda core, now: PENDING if core.is_making_first_contact and now < deadline else core.is_awaiting_seed,
+            deadline,
         )
-        await self._wait_for_result(poll, config.join_timeout_s, describe_timeout, "join_timeout_s")
-
-    def _record_initial_model(self, core: PeerCore, config: PeerConfig) -> None:
-        if config.model is not None and self.model_schema == core.state.schema:
-            core.record_initial_model(config.model)
 
     def _record_failed_opening(self, error: BaseException) -> None:
         if self._budget and isinstance(error, InvalidInputError):
             self._budget.record_refused_opening()
 
-    def _discard_refused_join(self, core: PeerCore, data_directory: Path) -> None:
+    def _discard_refused_join(self, core: ShareCore, data_directory: Path) -> None:
         if self._is_new and core.find_model_mismatch():
             startup.discard_join(data_directory)
 
     async def _hand_over(self, timeout_s: float, *, is_permanent: bool) -> None:
         has_begun = False
 
-        def poll(core: PeerCore, now: float) -> Pending | None:
+        def poll(core: ShareCore, now: float) -> Pending | None:
             nonlocal has_begun
+            is_spent = self._budget is not None and self._budget.schedule.is_at_limit
             if not has_begun:
                 if self._is_handing_over:
                     raise PeerStateError("another call to suspend or leave is in progress")
-                if self._budget and self._budget.schedule.is_at_limit and core.phase == "dormant":
-                    # The budget allows no connection for these values, and they must not make the handover fail.
-                    core.metric_recorder.take_values()
-                core.begin_handover(now, is_permanent=is_permanent, timeout_s=float(timeout_s))
+                core.begin_handover(now, is_permanent=is_permanent, timeout_s=0 if is_spent else float(timeout_s))
                 has_begun = self._is_handing_over = True
-            if core.phase not in FINAL_PHASES and self._budget and self._budget.schedule.is_at_limit:
+            # A wait for fleet metrics ends by itself, and must not make the handover fail.
+            if core.phase not in FINAL_PHASES and is_spent and core.node.engine.find_handover_blocker() is not None:
                 raise PeerTimeoutError(f"the budget and its reserve are spent: {cancel(core, now)}")
             return None if core.phase in FINAL_PHASES else PENDING
 
-        def cancel(core: PeerCore, now: float) -> str:
+        def cancel(core: ShareCore, now: float) -> str:
             blocker = core.describe_handover_blocker()
             core.cancel_handover(now)
             self._is_handing_over = False
@@ -458,22 +451,34 @@ class PeerDriver:
 
     async def _wait_for_result(
         self,
-        poll: Callable[[PeerCore, float], T | Pending],
+        poll: Callable[[ShareCore, float], T | Pending],
         timeout_s: float,
-        handle_timeout: Callable[[PeerCore, float], str],
+        handle_timeout: Callable[[ShareCore, float], str],
         timeout_name: str = "timeout_s",
+        *,
+        restarts_on_progress: bool = False,
     ) -> T:
-        """Poll until there is a result. The timeout is decided inside a batch, so that it cannot race a result."""
+        """Poll until there is a result. The timeout is decided inside a batch, so that it cannot race a result.
+
+        With `restarts_on_progress`, `timeout_s` counts from the last downloaded chunk.
+        """
         deadline = read_clock() + float(timeout_s)
 
-        def poll_until_deadline(core: PeerCore, now: float) -> T | Pending:
+        def poll_until_deadline(core: ShareCore, now: float) -> T | Pending:
             result = poll(core, now)
             if result is PENDING and now >= deadline:
                 raise PeerTimeoutError(f"after {timeout_name}={timeout_s:g}, {handle_timeout(core, now)}")
             return result
 
         try:
-            return await self._batches.submit_call(poll_until_deadline, deadline)
+            while True:
+                try:
+                    return await self._batches.submit_call(poll_until_deadline, deadline)
+                except PeerTimeoutError:
+                    if restarts_on_progress:
+                        deadline = self._core.progressed_at + float(timeout_s)
+                    if not restarts_on_progress or deadline <= read_clock():
+                        raise
         finally:
             # If the caller was cancelled, the next batch ends the call.
             deadline = read_clock()
@@ -483,42 +488,3 @@ class PeerDriver:
             await self._worker.run(self._resources.close)
         finally:
             self._worker.stop_thread()
-
-
-def _find_receipt(core: PeerCore, mixed_after: Receipt | str) -> Receipt:
-    """Return the receipt of this peer's update with the id of `mixed_after`, or raise InvalidInputError."""
-    update_id = mixed_after if isinstance(mixed_after, str) else mixed_after.update_id
-    try:
-        receipt = core.get_receipt(update_id)
-    except UpdateConflictError:
-        # The peer saved the update, but its own copy of the receipt has expired.
-        if isinstance(mixed_after, str):
-            raise
-        expired_indexes = range(1, len(core.state.receipts.expired_hashes) + 1)
-        if mixed_after.update_index in expired_indexes and isinstance(mixed_after.generation, int):
-            return mixed_after
-        raise _create_foreign_receipt_error(update_id) from None
-    if receipt is None:
-        raise InvalidInputError(f"mixed_after names update_id {update_id!r}, which this peer has not saved")
-    if mixed_after not in (update_id, receipt):
-        raise _create_foreign_receipt_error(update_id)
-    return receipt
-
-
-def _create_foreign_receipt_error(update_id: str) -> InvalidInputError:
-    return InvalidInputError(
-        f"mixed_after differs from this peer's receipt for update_id {update_id!r}, so it is that of another peer"
-    )
-
-
-def _describe_wait(core: PeerCore, update_index: int) -> str:
-    if any(start < update_index <= end for start, end in core.state.list_updates_in_doubt()):
-        return f"update {update_index} is in doubt until an absent peer returns a part of it, or its weight"
-    return f"the peer has not mixed since update {update_index}" if update_index else "the peer has no current estimate"
-
-
-def _describe_connectivity(core: PeerCore, now: float) -> str:
-    status = core.get_status(now)
-    description = f"phase {status.phase!r}, {status.contact_count} contacts, {status.connection_count} connections"
-    description += "".join(f"; seed {seed}: {failure}" for seed, failure in core.list_seed_failures().items())
-    return f"{description}; last refusal: {status.last_refusal}" if status.last_refusal else description

@@ -6,13 +6,14 @@ from abc import abstractmethod
 from typing import Self, SupportsFloat, TypeVar
 
 from pushsum.base.arrays import Tensors
+from pushsum.core.audit import JoinReport
 from pushsum.errors import PeerTimeoutError
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
 from pushsum.fleet.signed_settings import SignedSettings
-from pushsum.ledger.audit import LedgerReport
+from pushsum.metrics.results import MAX_WINDOW_COUNT, FleetMetrics
 from pushsum.peer import operations
 from pushsum.peer.api_formats import Arguments
 from pushsum.peer.config import check_type
+from pushsum.peer.default_generation import resolve_generation
 from pushsum.peer.interface import (
     DEFAULT_SUSPEND_TIMEOUT_S,
     DEFAULT_TIMEOUT_S,
@@ -22,7 +23,7 @@ from pushsum.peer.interface import (
     compute_timeout_extension_s,
 )
 from pushsum.peer.operations import Operation
-from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
+from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 T = TypeVar("T")
 
@@ -30,7 +31,7 @@ T = TypeVar("T")
 class _ThreadReads(threading.local):
     def __init__(self) -> None:
         # Of the last estimate that each front end has returned to this thread.
-        self.generations: weakref.WeakKeyDictionary[PeerInterface, int | None] = weakref.WeakKeyDictionary()
+        self.generations: weakref.WeakKeyDictionary[PeerInterface, int] = weakref.WeakKeyDictionary()
 
 
 _thread_reads = _ThreadReads()
@@ -58,6 +59,7 @@ class FrontEnd(PeerInterface):
         update_id: str,
         base: Estimate | None = None,
         as_step: bool = False,
+        compress: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
         generation: int | None = None,
@@ -71,17 +73,22 @@ class FrontEnd(PeerInterface):
                 generation = base.generation
         if generation is None:
             generation = _thread_reads.generations.get(self, self._read_generation)
-        return self._call_operation(
-            operations.SUBMIT_UPDATE,
-            delta=delta,
-            update_id=update_id,
-            base_round_index=None if base is None else base.round_index,
-            generation=generation,
-            as_step=as_step,
-            step_weight=step_weight,
-            checkpoint=checkpoint,
-            session_number=session_number,
-        )
+        with resolve_generation(generation) as resolved_generation:
+            return self._call_operation(
+                operations.SUBMIT_UPDATE,
+                delta=delta,
+                update_id=update_id,
+                base_round_index=None if base is None else base.round_index,
+                generation=resolved_generation,
+                as_step=as_step,
+                compress=compress,
+                step_weight=step_weight,
+                checkpoint=checkpoint,
+                session_number=session_number,
+            )
+
+    def announce_step_weight(self, step_weight: float) -> None:
+        self._call_operation(operations.ANNOUNCE_STEP_WEIGHT, step_weight=step_weight)
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         return self._call_operation(operations.GET_RECEIPT, update_id=update_id)
@@ -97,12 +104,6 @@ class FrontEnd(PeerInterface):
 
     def start_session(self) -> int:
         return self._call_operation(operations.START_SESSION)
-
-    def configure_rebase(self, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
-        self._call_operation(operations.CONFIGURE_REBASE, is_enabled=is_enabled, acknowledged_index=acknowledged_index)
-
-    def get_rebase(self) -> Rebase | None:
-        return self._call_operation(operations.GET_REBASE)
 
     def wait_for_estimate(
         self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_WAIT_TIMEOUT_S
@@ -132,7 +133,7 @@ class FrontEnd(PeerInterface):
     def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
         return self._call_operation(operations.GET_FLEET_METRICS, window_count=window_count)
 
-    def get_ledger_report(self) -> LedgerReport:
+    def get_ledger_report(self) -> JoinReport:
         return self._call_operation(operations.GET_LEDGER_REPORT)
 
     def get_settings(self) -> SignedSettings:
@@ -145,10 +146,7 @@ class FrontEnd(PeerInterface):
         return self._call_operation(operations.INSTALL_SETTINGS, data=data)
 
     def install_generation(self, data: bytes, *, allow_schema_change: bool = False) -> int:
-        number = self._call_operation(operations.INSTALL_GENERATION, data=data, allow_schema_change=allow_schema_change)
-        # The caller has the new model.
-        self._read_generation = _thread_reads.generations[self] = None
-        return number
+        return self._call_operation(operations.INSTALL_GENERATION, data=data, allow_schema_change=allow_schema_change)
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
         self._call_operation(operations.SUSPEND, timeout_s=timeout_s)

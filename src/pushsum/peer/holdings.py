@@ -1,21 +1,24 @@
 """Read-only views of a stopped or paused peer's data directory. They take no lock and write nothing."""
 
 import contextlib
-import functools
-import itertools
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
+from pushsum.base.contacts import format_peer_id
 from pushsum.base.threads import count_usable_cores, map_in_threads
+from pushsum.base.weights import to_float
+from pushsum.core.audit import JoinReport, build_join_report
+from pushsum.core.state import ShareState
 from pushsum.errors import InvalidInputError
-from pushsum.ledger.audit import LedgerReport, build_ledger_report
-from pushsum.ledger.state import PeerState
-from pushsum.ledger.totals import DiskTotals
-from pushsum.ledger.weights import to_float
+from pushsum.peer.core_factory import read_saved_state
 from pushsum.results import Holdings
 from pushsum.storage.files import LocalDirectory
-from pushsum.storage.store import STATE_NAME, read_blob, read_state
+from pushsum.storage.share_format import SHARE_FORMAT
+from pushsum.storage.store import STATE_NAME, read_directory
+from pushsum.upgrade.holdings import StoppedDisk, compute_total_holdings
 
 DirectoryPath = str | os.PathLike[str]
 # A smaller file holds a small model, whose replay is many short NumPy calls. Threads would contend for the GIL and run
@@ -29,38 +32,42 @@ _MAX_THREAD_COUNT = 16
 def read_holdings(data_directory: DirectoryPath, *other_directories: DirectoryPath) -> Holdings:
     """Return all the mass (in float64) and weight that the directories hold.
 
-    A share that its sender has committed and its receiver has not yet credited is on neither disk alone. It is
-    included if both directories are given.
+    Each directory has a replica of all that is settled, and each contribution counts once. One of release 0.4
+    or earlier holds only its own mass, and a share in flight counts if both of its directories are given.
     """
     directories = (data_directory, *other_directories)
     check_distinct_directories(directories)
-    states = _iterate_states(directories)
-    first = next(states)
-    totals = DiskTotals(first)
-    for directory, state in zip(directories, itertools.chain([first], states), strict=True):
-        if (state.swarm_id, state.schema.fingerprint) != (first.swarm_id, first.schema.fingerprint):
+    read = partial(read_directory, state_format=SHARE_FORMAT)
+    files = [LocalDirectory(each) for each in directories]
+    # A lone replay stays on the caller's thread, where Ctrl-C interrupts it.
+    results = (
+        map_in_threads(read, files, thread_count)
+        if (thread_count := count_replay_threads(directories)) > 1
+        else list(map(read, files))
+    )
+    states = [state for state, _ in results]
+    latest = max(states, key=lambda each: each.generation_number)
+    for state in states:
+        is_other_model = state.generation_number == latest.generation_number and (
+            state.schema.fingerprint != latest.schema.fingerprint
+        )
+        if state.swarm_id != latest.swarm_id or is_other_model:
             raise InvalidInputError("the data directories belong to different swarms or models")
-        if state.generation != first.generation:
-            raise InvalidInputError(
-                f"{directory} is in generation {state.generation_number}, "
-                f"but {data_directory} is in generation {first.generation_number}"
-            )
-        totals.add_disk(state, functools.partial(read_blob, LocalDirectory(directory)))
-    total_mass, weight_units = totals.compute_totals()
-    return Holdings(first.schema.split(total_mass), to_float(weight_units), weight_units)
+    mass, units = compute_total_holdings([StoppedDisk(state.replica, state.upgrade, load) for state, load in results])
+    return Holdings(latest.schema.split(mass), to_float(units), units)
 
 
-def read_ledger_report(data_directory: DirectoryPath) -> LedgerReport:
+def read_ledger_report(data_directory: DirectoryPath) -> JoinReport:
     """Return the directory's part of an audit."""
-    return build_ledger_report(read_state(LocalDirectory(data_directory)))
+    return _build_report(read_saved_state(LocalDirectory(data_directory)))
 
 
-def read_swarm_reports(directories: Sequence[DirectoryPath], swarm_id: str | None) -> list[LedgerReport]:
+def read_swarm_reports(directories: Sequence[DirectoryPath], swarm_id: str | None) -> list[JoinReport]:
     """Return the reports of `directories`, or raise unless all belong to `swarm_id`, by default that of the first."""
 
-    def read_report(directory: DirectoryPath) -> tuple[str, LedgerReport]:
-        state = read_state(LocalDirectory(directory))
-        return state.swarm_id, build_ledger_report(state)
+    def read_report(directory: DirectoryPath) -> tuple[str, JoinReport]:
+        state = read_saved_state(LocalDirectory(directory))
+        return state.swarm_id, _build_report(state)
 
     check_distinct_directories(directories)
     results = map_in_threads(read_report, directories, count_replay_threads(directories))
@@ -91,10 +98,7 @@ def count_replay_threads(directories: Iterable[DirectoryPath]) -> int:
     return max(1, min(count_usable_cores(), _MAX_THREAD_COUNT, _MAX_CONCURRENT_FILE_BYTES // max_size_bytes))
 
 
-def _iterate_states(directories: Sequence[DirectoryPath]) -> Iterator[PeerState]:
-    """Yield the states in order, so that the rounding of a sum does not depend on the thread count."""
-    thread_count = count_replay_threads(directories)
-    for start in range(0, len(directories), thread_count):
-        batch = [LocalDirectory(directory) for directory in directories[start : start + thread_count]]
-        # A lone replay stays on the caller's thread, where Ctrl-C interrupts it.
-        yield from map_in_threads(read_state, batch) if len(batch) > 1 else map(read_state, batch)
+def _build_report(state: ShareState) -> JoinReport:
+    """Add the leavers that a migrated directory has yet to enter in its map of joins."""
+    report, leavers = build_join_report(state), state.upgrade.directory.leavers if state.upgrade.directory else {}
+    return replace(report, joins={format_peer_id(key): units for key, units in leavers.items()} | report.joins)

@@ -3,12 +3,12 @@
 from typing import TYPE_CHECKING, Protocol, SupportsFloat
 
 from pushsum.base.arrays import Tensors
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics
-from pushsum.results import Estimate, JoinReceipt, Rebase, Receipt, Status
+from pushsum.metrics.results import MAX_WINDOW_COUNT, FleetMetrics
+from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 
 if TYPE_CHECKING:
+    from pushsum.core.audit import JoinReport
     from pushsum.fleet.signed_settings import SignedSettings
-    from pushsum.ledger.audit import LedgerReport
 
 DEFAULT_TIMEOUT_S = 60.0
 DEFAULT_SUSPEND_TIMEOUT_S = 20.0
@@ -25,8 +25,7 @@ DEFAULT_WAIT_TIMEOUT_S = DefaultTimeout(DEFAULT_TIMEOUT_S)
 
 def compute_timeout_extension_s(status: Status) -> float:
     """Return how much longer a wait for an update lasts by default, if the peer has `status` at its timeout."""
-    is_publishing = status.is_current and not (status.in_doubt_update_count or status.is_waiting_for_weight)
-    return max(0.0, _PUBLISH_TIMEOUT_ROUNDS * status.round_period_s - DEFAULT_TIMEOUT_S) if is_publishing else 0.0
+    return max(0.0, _PUBLISH_TIMEOUT_ROUNDS * status.round_period_s - DEFAULT_TIMEOUT_S) if status.is_current else 0.0
 
 
 class PeerInterface(Protocol):
@@ -45,6 +44,7 @@ class PeerInterface(Protocol):
         update_id: str,
         base: Estimate | None = None,
         as_step: bool = False,
+        compress: bool = False,
         checkpoint: bytes | None = None,
         step_weight: float | None = None,
         generation: int | None = None,
@@ -54,15 +54,20 @@ class PeerInterface(Protocol):
 
         A repeated `update_id` returns the first receipt, or raises `UpdateConflictError` if the data differs.
         `StaleUpdateError` is raised if `base`, the estimate that `delta` was computed from, is too old, or if the
-        peer has left `generation`, which defaults to that of `base`.
-        With `as_step`, `delta` is scaled so that one step of every training member moves the estimate by their mean,
+        peer has left `generation`, which defaults to that of `base`, else of the last estimate read, else to 0.
+        With `as_step`, `delta` is scaled so that one step of every training peer moves the estimate by their mean,
         weighted by `step_weight`: the current amount of local data, by default the joined weight.
+        With `compress` too, the large matrices of a large model are rounded without bias, and the peer may keep rows of
+        `delta` on its disk, which it adds to its later steps.
         `checkpoint` is saved atomically with the update, and replaces the previous one.
         `session_number` is described at `start_session`.
         """
 
+    def announce_step_weight(self, step_weight: float) -> None:
+        """Tell the swarm that this peer is training, so that steps saved before its next one count `step_weight`."""
+
     def get_receipt(self, update_id: str) -> Receipt | None:
-        """Return the receipt of a saved update, or None if `update_id` was never saved."""
+        """Return the receipt of `update_id` with its present `scale` and `is_final`, or None if it was never saved."""
 
     def get_join_receipt(self) -> JoinReceipt:
         """Return the weight that the peer joined with, and the model that it adopted, if any."""
@@ -78,15 +83,6 @@ class PeerInterface(Protocol):
 
         Call it before `get_checkpoint`, so that no request of a crashed process is saved after that read.
         """
-
-    def configure_rebase(self, *, is_enabled: bool, acknowledged_index: int = 0) -> None:
-        """Save whether the peer moves mass that it has held for over K rounds without mixing to a newer estimate.
-
-        `get_rebase` no longer returns the updates whose `update_index` is at most `acknowledged_index`.
-        """
-
-    def get_rebase(self) -> Rebase | None:
-        """Return the oldest unacknowledged update that the peer has saved for a rebase, or None."""
 
     def wait_for_estimate(
         self, *, mixed_after: Receipt | None = None, timeout_s: float = DEFAULT_WAIT_TIMEOUT_S
@@ -113,7 +109,7 @@ class PeerInterface(Protocol):
     def get_fleet_metrics(self, window_count: int = MAX_WINDOW_COUNT) -> FleetMetrics:
         """Return the fleet's metrics for the last `window_count` finished windows."""
 
-    def get_ledger_report(self) -> "LedgerReport":
+    def get_ledger_report(self) -> "JoinReport":
         """Return the peer's part of an audit."""
 
     def get_settings(self) -> "SignedSettings":
@@ -132,13 +128,13 @@ class PeerInterface(Protocol):
         """
 
     def suspend(self, timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S) -> None:
-        """Hand the mass to other peers and stop. Opening the data directory again resumes.
+        """Stop once the peer's updates count on another disk. Opening the data directory again resumes.
 
         On `PeerTimeoutError` the peer keeps running and its disk is intact.
         """
 
     def leave(self, timeout_s: float = DEFAULT_TIMEOUT_S) -> None:
-        """Hand everything to other peers and stop permanently. The contribution stays in the target.
+        """Suspend, move the updates that are not final to another peer, and stop permanently. The contribution stays.
 
         On `PeerTimeoutError` the peer keeps running and its disk is intact.
         """

@@ -6,20 +6,32 @@ import re
 from prometheus_client import Metric, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily
 
-from pushsum.fleet.metrics_results import FleetMetrics
+from pushsum.metrics.results import FleetMetrics
 from pushsum.results import Status
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-# Entries of `Status.counters` with this suffix are durations in microseconds, not totals.
-_DURATION_SUFFIX = "_us"
 # The HELP text of any other field or counter is made from its name.
 _DESCRIPTIONS = {
+    "account_forks": "Times that two copies of a data directory were found to have changed one account.",
+    "accounts_opened": "Accounts opened because no owner of a stripe was reachable.",
+    "accounts_received": "Whole accounts downloaded to catch up.",
+    "accounts_transferred": "Accounts passed to another owner.",
     "aggregated_uploads": "Stripes with an update that went up in a sum of at least min_aggregation_count.",
+    "batches_refined": "Times that this peer asked a batch for more bits, because its masked sum had wrapped.",
+    "batches_failed": "Batches that this peer repeated or dropped because a member failed.",
+    "batches_summed": "Batches of uploads that this peer added.",
+    "blocks_received": "Blocks of other owners that this peer applied.",
+    "blocks_settled": "Blocks that this peer saved as an owner.",
+    "branches_merged": "Concurrent branches of training progress that this peer averaged as an owner.",
+    "branches_received": "Whole branches of training progress downloaded to catch up.",
     "budget_remaining_disk_bytes": "Bytes that the peer may still write, its reserve included.",
+    "budget_remaining_download_bytes": "Bytes that the peer may still receive, its reserve included.",
     "budget_remaining_network_bytes": "Bytes that the peer may still send, its reserve included.",
     "budget_remaining_s": "What remains of the time over which the budget is spread.",
     "bytes_received": "TCP payload received, TLS included.",
     "bytes_sent": "TCP payload sent, TLS included.",
+    "calls_failed": "Requests to other peers that got no reply.",
+    "calls_refused": "Requests that another peer refused, mostly because its uplink was busy.",
     "certificate_expiry_timestamp_s": "Unix time at which the peer's certificate expires.",
     "connection_count": "Open connections.",
     "connections_incompatible": "Connections closed for another protocol version, or for a missing required feature.",
@@ -30,46 +42,43 @@ _DESCRIPTIONS = {
     "dials": "Outbound connection attempts.",
     "dials_failed": "Outbound connection attempts that reached no peer.",
     "disk_bytes_written": "Bytes written to the data directory.",
-    "exchange_p50": "Median time from a recent delivery to its acknowledgment.",
-    "exchange_p99": "99th percentile of the time from a recent delivery to its acknowledgment.",
-    "exchanges_broken": "Requests that a closed connection cut. They cost time, never mass.",
-    "unmasked_join_uploads": "Stripes on which the joined model differed from its first group's.",
-    "unmasked_metric_shares": "Windows of fleet metrics in which a neighbor received this peer's values.",
+    "epochs_bypassed": "In pairs, collections that this peer ran as a tree, because their authors were stopping.",
+    "epochs_settled": "In pairs, epochs whose share this peer settled as an owner.",
     "exposed_uploads": "Stripes that went up alone or in a smaller sum despite masks, and unmasked metric shares.",
     "generation": "The model generation that the peer is in.",
     "generation_bytes_sent": "Pieces of a generation's model sent to peers that download it.",
-    "gossip_bytes_sent": "Payload sent to the owners of other groups.",
-    "gossip_exchanges": "Exchanges with the owners of other groups.",
-    "group_size": "Members of the peer's group, itself included.",
-    "groups_joined": "Times that the peer entered another group.",
-    "handover_bytes_sent": "Payload sent with weight, or to return pending mass.",
+    "halves_lost": "In pairs, halves dropped after a failed exchange. Their authors offer that part again.",
+    "halves_sent": "Halves of mass and weight sent in push-sum.",
     "handshakes": "Completed TLS handshakes.",
+    "has_trained": "1 if the estimate has a published training step of this generation, else 0.",
+    "held_steps_dropped": "Steps that a leave dropped, because they were waiting for a full batch.",
     "incompatible_contact_count": "Addresses that are not dialed, because a peer with another protocol answered there.",
     "incompatible_version": "The highest protocol version of recently met incompatible peers. Absent if there is none.",
-    "in_doubt_update_count": "Updates of which an absent peer may hold a part.",
     "is_budget_spent": "1 if the budget allows no more updates, else 0.",
     "is_current": "1 if the estimate is fit to use, else 0.",
     "is_leaf": "1 if the peer is slow, and so takes part less often, else 0.",
     "is_stale": "1 if the last publish is older than the staleness limit, else 0.",
     "is_throttled": "1 if the budget allows no updates for now, else 0.",
-    "is_waiting_for_weight": "1 if updates stay pending because the group has too little weight, else 0.",
-    "is_withholding_mass": "1 if a share or a publish waits for absent weight, else 0.",
-    "join_copy_count": "Other peers that have recorded this peer's join.",
+    "is_waiting_for_batch": "1 while an update is pending until enough peers offer one for a masked batch.",
+    "join_copy_count": "Other peers to which this run has sent the peer's join.",
     "joined_weight": "The weight that the peer joined with.",
-    "mean_partner_weight": "The mean weight that the members of the peer's group hold.",
-    "metrics_bytes_sent": "Bytes sent to aggregate fleet metrics, TLS included.",
+    "mean_partner_weight": "The mean weight of all joins that the peer knows of.",
+    "member_count": "Peers that have joined and have not left, online or not.",
     "mixed_update_index": "The index of the last update of which every stripe is published.",
-    "owed_weight": "The debt that remains from resuming an old copy of the data directory.",
-    "owned_stripe_count": "Stripes that the peer sums and publishes for its group.",
+    "overlapping_sums_refused": "Sums dropped because they overlap one that counts. Their authors send again.",
+    "owned_stripe_count": "Stripes whose account the peer owns.",
+    "pair_exchanges": "In pairs, completed exchanges that this peer started.",
     "parameter_count": "Values in the model.",
     "payload_bytes_sent": "Coded model values sent, without headers or TLS.",
     "pending_generation": "The generation that the peer is downloading. Absent if there is none.",
     "protocol_version": "The version of the wire protocol that the peer uses.",
-    "publish_bytes_sent": "Payload published to the group as an owner.",
+    "proxied_uploads": "In pairs, uploads that another peer mixed in place of their author.",
     "punches_failed": "Hole punches that reached no peer.",
     "relay_bytes_sent": "Bytes forwarded for other peers as their relay.",
     "relay_count": "Connections between other peers that this peer relays.",
     "relayed_connection_count": "Open connections that go through a relay.",
+    "remainders_sealed": "Rounding remainders that were large enough to be sent by themselves.",
+    "repeated_uploads": "Uploads with an update that had been sent before.",
     "revocation_list_number": "The newest revocation list that the peer has.",
     "rollback_count": "Times that the data directory turned out to be an old copy.",
     "round_index": "The peer's round counter.",
@@ -77,28 +86,27 @@ _DESCRIPTIONS = {
     "rounds_completed": "Rounds in which every stripe of the estimate mixed.",
     "rounds_since_mix": "Rounds since the estimate last mixed.",
     "settings_version": "The version of the signed settings that the peer uses.",
-    "settled_update_index": "The index up to which each update is published or in doubt.",
-    "shares_compensated": "Parts of a lost owner's sums, and shares with it, that this peer has compensated.",
-    "shares_received": "Shares credited.",
+    "lent_update_index": "While a step is lent to slow trainers, the last update that is published or lent.",
+    "settled_update_index": "Equal to mixed_update_index.",
+    "shares_received": "Shares added.",
+    "shares_refused": "Malformed shares and requests.",
     "shares_sent": "Shares sent, repetitions included.",
     "snapshots": "Snapshots of the state written.",
-    "staged_share_count": "Uploads that the peer has credited as an owner, and not yet published.",
-    "stale_shares_limited": "Times that stale mass was uploaded at a limited rate.",
+    "stale_steps_dropped": "Steps dropped because more step blocks than the staleness limit followed their base.",
     "stale_updates_refused": "Updates refused because their base was older than the staleness limit.",
     "staleness_limit_rounds": "The age above which an estimate is stale.",
+    "step_blocks_received": "Step blocks of other owners that this peer applied.",
+    "step_blocks_settled": "Step blocks that this peer saved as an owner.",
     "swarm_round_index": "The round counter that all connected peers share.",
-    "sync_bytes_sent": "Payload sent to members whose estimate differed from the group's.",
     "syncs": "Syncs of a file or of the data directory.",
     "timeouts": "Connections closed because the other end was silent.",
-    "unacknowledged_rebase_count": "Updates from rebases that the trainer has not read.",
-    "unacknowledged_share_count": "Committed shares that their receivers have not acknowledged.",
+    "trainer_count": "Peers that have ever saved a step and have not left.",
     "unknown_messages": "Messages of a later release that were ignored.",
+    "unmasked_join_uploads": "Stripes of the joined model that were sent without a mask.",
+    "unmasked_metric_shares": "Windows of fleet metrics in which a neighbor received this peer's values.",
     "update_count": "Updates saved since the join.",
-    "upload_bytes_sent": "Payload uploaded to the group's owners.",
-    "uploads_refunded": "Masked uploads and compensations that their owner has refused, and are pending again.",
-    "is_waiting_for_batch": "1 while an update is pending until an owner has enough offers for a masked batch.",
-    "wait_remaining_s": "The timeout that remains of the wait in `wait_reason`. Absent if there is none.",
-    "weight": "The weight that the peer holds now.",
+    "uploads": "Stripes of this peer's join and updates that it sent, repetitions included.",
+    "weight": "The joined weight from the join until the peer leaves, else 0.",
 }
 
 
@@ -120,13 +128,8 @@ def format_metrics(status: Status, other_gauges: dict[str, float]) -> str:
             description = _describe_metric(name, "from the peer's status")
             families.append(GaugeMetricFamily(f"pushsum_{_convert_name(name)}", description, value))
     for name, count in sorted(status.counters.items()):
-        if name.endswith(_DURATION_SUFFIX):
-            stem = name.removesuffix(_DURATION_SUFFIX)
-            description = _describe_metric(stem, "a recent duration")
-            families.append(GaugeMetricFamily(f"pushsum_{_convert_name(stem)}_seconds", description, count / 1e6))
-        else:
-            description = _describe_metric(name, "in total since the peer was opened")
-            families.append(CounterMetricFamily(f"pushsum_{_convert_name(name)}", description, count))
+        description = _describe_metric(name, "in total since the peer was opened")
+        families.append(CounterMetricFamily(f"pushsum_{_convert_name(name)}", description, count))
     return generate_latest(_FixedCollector(families)).decode()
 
 

@@ -1,30 +1,30 @@
 """Compares the application's model with the swarm's generation, while the peer opens and afterwards."""
 
 from pushsum.base.arrays import Tensors
+from pushsum.core.share_core import ShareCore
+from pushsum.core.state import ShareState
 from pushsum.errors import GenerationMismatchError, InvalidInputError
-from pushsum.ledger.state import PeerState
-from pushsum.node.core import PeerCore
 from pushsum.peer.config import PeerConfig
 from pushsum.tensors.schema import TensorSchema, convert_to_arrays
 
 
-def check_saved_schema(config: PeerConfig, state: PeerState, schema: TensorSchema | None) -> None:
+def check_saved_schema(config: PeerConfig, state: ShareState, schema: TensorSchema | None) -> None:
     """In generation 0 another schema is the caller's mistake. Later the peer opens, and serves the swarm regardless."""
-    if schema is not None and state.generation is None and (difference := state.schema.describe_difference(schema)):
+    if schema is not None and not state.generation_number and (difference := state.schema.describe_difference(schema)):
         raise InvalidInputError(
             f"model has another schema than the one saved in {config.data_directory}: {difference}; "
             "no reachable peer has a generation with that schema"
         )
 
 
-def check_opening_peer(config: PeerConfig, core: PeerCore, schema: TensorSchema | None, *, is_new: bool) -> bool:
+def check_opening_peer(config: PeerConfig, core: ShareCore, schema: TensorSchema | None, *, is_new: bool) -> bool:
     """Raise if the peer cannot open with `schema`. Return False while opening waits for a later generation.
 
     A new peer waits for its swarm's generation, and a resumed one only for a generation that has its new schema.
     """
-    state, download = core.state, core.state.download
     if is_new and (mismatch := core.find_model_mismatch()):
         raise InvalidInputError(f"model does not match the swarm's at {mismatch}")
+    state, download = core.state, core.state.download
     is_same_schema = schema in (None, state.schema)
     if is_same_schema and not is_new:
         return True

@@ -12,14 +12,15 @@ from dataclasses import dataclass, replace
 from typing import Any, Generic, TypeVar
 
 from pushsum.errors import InvalidInputError
-from pushsum.fleet.metrics_recorder import MAX_NAME_LENGTH, convert_metric, is_valid_name
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, check_window_count
+from pushsum.metrics.recorder import convert_metric
+from pushsum.metrics.results import MAX_WINDOW_COUNT, check_window_count
 from pushsum.peer import api_formats as formats
 from pushsum.peer.api_formats import Arguments, RequestFormat, ResultFormat
 from pushsum.peer.config import check_step_weight, check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S, DEFAULT_TIMEOUT_S, DEFAULT_WAIT_TIMEOUT_S, DefaultTimeout
-from pushsum.results import Rebase, Receipt
+from pushsum.results import Receipt
 from pushsum.tensors.schema import convert_to_arrays
+from pushsum.wire.messages.metrics import MAX_NAME_LENGTH, is_valid_name
 
 T_co = TypeVar("T_co", covariant=True)
 # The `default` of a parameter that has none.
@@ -91,12 +92,19 @@ class Operation(Generic[T_co]):
 def _convert_update(arguments: Arguments) -> Arguments:
     if _SURROGATE_PAIR_PATTERN.search(update_id := arguments["update_id"]):
         raise InvalidInputError(f"update_id {update_id!a:.80} has a UTF-16 surrogate pair; pass it as one character")
+    if arguments["compress"] and not arguments["as_step"]:
+        raise InvalidInputError("compress needs as_step=True")
     if (step_weight := arguments["step_weight"]) is not None:
         check_step_weight(step_weight)
         if not arguments["as_step"]:
             raise InvalidInputError("step_weight needs as_step=True")
         step_weight = float(step_weight)
     return {"delta": convert_to_arrays(arguments["delta"]), "step_weight": step_weight}
+
+
+def _convert_step_weight(arguments: Arguments) -> Arguments:
+    check_step_weight(arguments["step_weight"])
+    return {"step_weight": float(arguments["step_weight"])}
 
 
 def _convert_timeout(arguments: Arguments) -> Arguments:
@@ -148,12 +156,20 @@ SUBMIT_UPDATE = Operation(
         Parameter("base_round_index", Encoding.INT, int, default=None),
         Parameter("generation", Encoding.INT, int, default=None),
         Parameter("as_step", Encoding.BOOL, bool, default=False),
+        Parameter("compress", Encoding.BOOL, bool, default=False),
         Parameter("step_weight", Encoding.FLOAT, default=None),
         _SESSION_NUMBER,
         Parameter("checkpoint", Encoding.BODY, bytes, default=None),
     ),
     _convert_update,
     formats.UPDATE_BODY,
+)
+ANNOUNCE_STEP_WEIGHT = Operation(
+    "announce_step_weight",
+    "PUT /v1/step-weight",
+    formats.NO_RESULT,
+    (Parameter("step_weight", Encoding.FLOAT),),
+    _convert_step_weight,
 )
 GET_RECEIPT: Operation[Receipt | None] = Operation("get_receipt", "GET /v1/receipt", formats.RECEIPT, (_UPDATE_ID,))
 GET_JOIN_RECEIPT = Operation("get_join_receipt", "GET /v1/join-receipt", formats.JOIN_RECEIPT)
@@ -166,13 +182,6 @@ SAVE_CHECKPOINT = Operation(
     request_format=formats.CHECKPOINT_BODY,
 )
 START_SESSION = Operation("start_session", "POST /v1/sessions", formats.DOCUMENT_NUMBER)
-CONFIGURE_REBASE = Operation(
-    "configure_rebase",
-    "PUT /v1/rebase",
-    formats.NO_RESULT,
-    (Parameter("is_enabled", Encoding.BOOL, bool), Parameter("acknowledged_index", Encoding.INT, int, default=0)),
-)
-GET_REBASE: Operation[Rebase | None] = Operation("get_rebase", "GET /v1/rebase", formats.REBASE)
 RECORD_METRIC = Operation(
     "record_metric",
     "POST /v1/metrics",
@@ -226,13 +235,12 @@ OPERATIONS: tuple[Operation[Any], ...] = (
     WAIT_FOR_ESTIMATE,
     FETCH_PARTNER_ESTIMATE,
     SUBMIT_UPDATE,
+    ANNOUNCE_STEP_WEIGHT,
     GET_RECEIPT,
     GET_JOIN_RECEIPT,
     GET_CHECKPOINT,
     SAVE_CHECKPOINT,
     START_SESSION,
-    CONFIGURE_REBASE,
-    GET_REBASE,
     RECORD_METRIC,
     GET_FLEET_METRICS,
     GET_LEDGER_REPORT,

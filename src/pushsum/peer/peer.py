@@ -16,8 +16,8 @@ from pushsum.base.log_relay import LogRelay, set_thread_relay
 from pushsum.errors import PeerStateError, PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.network.shaping import Shaping
 from pushsum.peer.api_formats import Arguments
-from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_type
-from pushsum.peer.driver import PeerDriver
+from pushsum.peer.config import DEFAULT_LISTEN_ADDRESS, PeerConfig, check_timeout, check_type
+from pushsum.peer.driver import CLOSE_TIMEOUT_S, PeerDriver
 from pushsum.peer.front_end import FrontEnd
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.model_check import check_schema
@@ -50,10 +50,9 @@ class Peer(FrontEnd):
         shaping: Emulates a slow device or link.
         constants: A digest for each tensor that is left out of `model`. Peers whose digests differ refuse each other.
         interrupt_event: Once it is set, a constructor that is still waiting raises `PeerTimeoutError`.
-        budget: Limits the bytes that the peer sends and writes in `duration_s`, across restarts. It is off by default,
+        budget: Limits the peer's network and disk bytes in `duration_s`, across restarts. It is off by default,
             because the peer meets it by being dormant for part of the time, and then takes no updates. Set it on a
             metered link, or to limit flash wear; see journal/budget.md.
-        rebase: Unless it is None, the `is_enabled` of `configure_rebase`, saved before the peer contacts any other.
     """
 
     def __init__(
@@ -72,7 +71,6 @@ class Peer(FrontEnd):
         constants: Mapping[str, str] | None = None,
         interrupt_event: threading.Event | None = None,
         budget: Budget | None = None,
-        rebase: bool | None = None,
     ) -> None:
         check_type("interrupt_event", interrupt_event, threading.Event, is_optional=True)
         config = PeerConfig(
@@ -88,7 +86,6 @@ class Peer(FrontEnd):
             shaping,
             constants,
             budget,
-            rebase,
         )
         escape_library_logs()
         self._stop_callbacks: list[weakref.WeakMethod[Callable[[], None]]] = []
@@ -105,16 +102,16 @@ class Peer(FrontEnd):
     def settings(self) -> SwarmSettings:
         return self._driver.settings
 
-    def close(self) -> None:
-        """Stop the peer with no handover, and release its directory. Calling it again has no effect."""
+    def close(self, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
+        """Stop the peer with no handover, and release its directory. Calling it again has no effect.
+
+        Fleet metrics that no other peer has taken within `timeout_s` are lost.
+        """
+        check_timeout("timeout_s", timeout_s)
         try:
             self._run_stop_callbacks()
         finally:
-            self._loop_thread.stop(self._driver.close)
-
-    def announce_step_weight(self, step_weight: float) -> None:
-        """Tell the group the `step_weight` of this peer's next step, so that steps saved before it count that."""
-        self._loop_thread.run(lambda: self._driver.announce_step_weight(step_weight))
+            self._loop_thread.stop(lambda: self._driver.close(timeout_s))
 
     def add_stop_callback(self, method: Callable[[], None]) -> None:
         """Call the bound `method` before each `close`, `suspend` and `leave`, for as long as its object exists."""
@@ -226,7 +223,8 @@ class _LoopThread:
                 await create_cleanup()
             else:
                 for task in tasks:
-                    task.cancel()
+                    # A task that is cancelled before its first step skips its `finally`, which releases the directory.
+                    self._loop.call_soon(task.cancel)
             await asyncio.gather(*filter(None, tasks), return_exceptions=True)
         finally:
             # After the callbacks that hand the tasks' results to their threads.

@@ -1,7 +1,8 @@
-"""Reads the model or the fleet metrics from a running swarm, without joining it."""
+"""Reads the model, the fleet metrics or the list of devices from a running swarm, without joining it."""
 
 import asyncio
 import os
+import random
 from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
@@ -9,18 +10,21 @@ import numpy as np
 
 from pushsum.base.limits import compute_backoff_s
 from pushsum.codec.vectors import decode_vector
+from pushsum.core.audit import DeviceReport, JoinReport
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError, ProtocolError
-from pushsum.fleet.metrics_history import decode_metrics
-from pushsum.fleet.metrics_results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
 from pushsum.identity.credentials import load_credentials
+from pushsum.metrics.history import decode_metrics
+from pushsum.metrics.results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
+from pushsum.network.audit_reports import decode_report
 from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, RequestClient, run_requests
 from pushsum.peer.config import check_path, check_seeds, check_timeout
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.system_clock import read_clock
 from pushsum.results import Estimate
+from pushsum.serialization import DecodeError
 from pushsum.tensors.schema import MAX_PARAMETER_COUNT
 from pushsum.tensors.stripes import MAX_STRIPE_COUNT, split_stripes
-from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, ExportReply, ExportRequest
+from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES, AuditReply, AuditRequest, ExportReply, ExportRequest
 from pushsum.wire.messages.metrics import MetricsReply, MetricsRequest
 
 T = TypeVar("T")
@@ -64,6 +68,33 @@ def fetch_fleet_metrics(
         return decode_metrics(reply.report)
 
     return _read_any_seed(read_metrics, "fleet metrics", credentials, seeds, timeout_s, MAX_SCALAR_MESSAGE_SIZE_BYTES)
+
+
+def fetch_devices(
+    *, credentials: str | os.PathLike[str], seeds: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S
+) -> tuple[DeviceReport, ...]:
+    """Return the joins that the first of `seeds` that answers knows. A dedicated seed asks one of its peers."""
+
+    async def read_report(client: RequestClient, address: str, route: tuple[int, ...]) -> JoinReport:
+        reply = await client.fetch_reply(address, AuditRequest(route, should_list_devices=True), AuditReply)
+        try:
+            return decode_report(reply.report)
+        except DecodeError as error:
+            raise ProtocolError(f"its report is invalid: {error}") from error
+
+    async def read_devices(client: RequestClient, address: str) -> tuple[DeviceReport, ...]:
+        if (report := await read_report(client, address, ())).is_seed:
+            if not report.contacts:
+                raise PeerStateError("it is a dedicated seed, which holds no data, and no peer is connected")
+            try:
+                report = await read_report(client, address, (int(random.choice(report.contacts).peer_id, 16),))
+            except (PeerUnavailableError, ProtocolError) as error:
+                raise PeerStateError(f"the peer to which this seed relayed has failed: {error}") from None
+        if not report.devices:
+            raise PeerStateError("it has reached no peer that has joined")
+        return report.devices
+
+    return _read_any_seed(read_devices, "its devices", credentials, seeds, timeout_s, MAX_SCALAR_MESSAGE_SIZE_BYTES)
 
 
 def _read_any_seed(

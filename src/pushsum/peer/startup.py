@@ -4,23 +4,25 @@ import contextlib
 import ipaddress
 import logging
 import os
+import random
 import socket
 from pathlib import Path
 
 from pushsum.base.documents import DocumentKind
 from pushsum.base.hosts import join_address
 from pushsum.base.private_files import sync_path
+from pushsum.base.weights import to_float, to_units
+from pushsum.core.state import ShareRecord, ShareState
 from pushsum.errors import InvalidInputError, PeerStateError
 from pushsum.identity.credentials import AUTHORITY_FILE_NAME, Credentials
-from pushsum.ledger.state import PeerState, create_state
-from pushsum.ledger.weights import to_float, to_units
 from pushsum.network.addresses import open_listener, parse_address
 from pushsum.network.sockets import Listener
+from pushsum.peer import core_factory
 from pushsum.peer.config import PeerConfig
 from pushsum.peer.model_check import check_saved_schema
 from pushsum.settings import SwarmSettings
 from pushsum.storage.files import LocalDirectory
-from pushsum.storage.store import MARKER_NAME, STATE_NAME, Store
+from pushsum.storage.store import BLOB_PREFIX, MARKER_NAME, STATE_NAME, Store
 from pushsum.tensors.schema import TensorSchema
 
 _DEFAULT_WEIGHT = 1.0
@@ -47,7 +49,7 @@ def validate_join(config: PeerConfig) -> TensorSchema | None:
     return schema
 
 
-def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
+def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store[ShareState, ShareRecord]:
     """Lock the data directory until `resources` is closed."""
     # A data directory is deleted after `leave`, and the authority's key cannot be replaced.
     if os.path.exists(Path(config.data_directory) / AUTHORITY_FILE_NAME):
@@ -55,12 +57,16 @@ def open_store(config: PeerConfig, resources: contextlib.ExitStack) -> Store:
             f"data directory {config.data_directory} is a swarm directory: it contains {AUTHORITY_FILE_NAME}; "
             "pass a new directory for this peer's state"
         )
-    return resources.enter_context(contextlib.closing(Store(LocalDirectory(config.data_directory))))
+    return resources.enter_context(contextlib.closing(core_factory.open_store(LocalDirectory(config.data_directory))))
 
 
 def load_state(
-    config: PeerConfig, credentials: Credentials, settings: SwarmSettings, schema: TensorSchema | None, store: Store
-) -> PeerState:
+    config: PeerConfig,
+    credentials: Credentials,
+    settings: SwarmSettings,
+    schema: TensorSchema | None,
+    store: Store[ShareState, ShareRecord],
+) -> ShareState:
     """Return the saved state, or save and return a new peer's."""
     state = store.recover()
     if state is not None:
@@ -73,18 +79,25 @@ def load_state(
     if config.budget:
         config.budget.check_minimums(schema, settings)
     weight = _DEFAULT_WEIGHT if config.weight is None else config.weight
-    state = create_state(credentials.swarm_id, schema, schema.flatten(config.model), weight, config.adopt)
+    model, rng = schema.flatten(config.model), random.SystemRandom()
+    state = core_factory.create_state(credentials.swarm_id, schema, model, weight, adopt=config.adopt, rng=rng)
     store.create(state)
     if config.adopt and not config.seeds:
         _logger.warning("adopt has no effect without seeds: the peer joined with the values of model")
     return state
 
 
+def is_new_peer(state: ShareState) -> bool:
+    """Return whether no earlier opening of the data directory has returned."""
+    return state.pending_join is not None
+
+
 def discard_join(data_directory: Path) -> None:
     """Delete the files of a join that was never acknowledged. The directory and its other files stay."""
     try:
         # The marker goes first: without the state file, it would make the directory corrupt.
-        for name in (MARKER_NAME, STATE_NAME, _PORT_FILE_NAME, *(kind.file_name for kind in DocumentKind)):
+        blob_names = [path.name for path in data_directory.glob(f"{BLOB_PREFIX}*")]
+        for name in (MARKER_NAME, STATE_NAME, *blob_names, _PORT_FILE_NAME, *(kind.file_name for kind in DocumentKind)):
             (data_directory / name).unlink(missing_ok=True)
             sync_path(data_directory)
     except OSError as error:
@@ -135,7 +148,7 @@ def get_alternate_address(listener: socket.socket) -> str | None:
     return None
 
 
-def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, state: PeerState) -> None:
+def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSchema | None, state: ShareState) -> None:
     directory = config.data_directory
     if state.swarm_id != credentials.swarm_id:
         raise InvalidInputError(
@@ -143,7 +156,7 @@ def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSc
             f"but the credentials are for another swarm, {credentials.swarm_id}"
         )
     # Otherwise the check waits for the first contact, which may bring a generation with that schema.
-    if not (config.seeds or state.ledger.observations):
+    if not (config.seeds or state.knows_other_peers):
         check_saved_schema(config, state, schema)
     if state.has_left:
         raise PeerStateError(f"the peer in {directory} has left its swarm; join again with a new data directory")

@@ -31,7 +31,7 @@ class PlotSpec:
 
 
 def render_series(spec: PlotSpec, series: Series, x_label: str, x_limits: tuple[float, float]) -> str:
-    return render_figure(lambda axes: _draw_series(axes, spec, series), 2.5, x_label, x_limits)
+    return render_figure(lambda axes: draw_series(axes, spec, series), 2.5, x_label, x_limits)
 
 
 def render_figure(
@@ -53,13 +53,19 @@ def render_figure(
     return output.getvalue()
 
 
-def _draw_series(axes: Axes, spec: PlotSpec, series: Series) -> None:
+def draw_series(axes: Axes, spec: PlotSpec, series: Series) -> None:
     minimum = 0.0 if spec.is_logarithmic else -math.inf
     for (name, label), line_style in zip(spec.labels.items(), _LINE_STYLES, strict=False):
         if points := sorted(series.get(name, ())):
             values = [value if minimum < value < math.inf else math.nan for _, value in points]
-            marker = "." if len(points) < 30 else None
-            axes.plot([time_s for time_s, _ in points], values, line_style, marker=marker, label=label)
+            # A value between two gaps has no line.
+            is_drawn = [False, *(not math.isnan(value) for value in values), False]
+            is_marked = [
+                len(values) < 30 or not (left or right) for left, right in zip(is_drawn, is_drawn[2:], strict=False)
+            ]
+            axes.plot(
+                [time_s for time_s, _ in points], values, line_style, marker=".", markevery=is_marked, label=label
+            )
     if spec.is_logarithmic:
         axes.set_yscale("log")
         axes.yaxis.set_major_formatter("{x:g}")

@@ -3,8 +3,8 @@
 import os
 from datetime import UTC, datetime
 
-from pushsum.fleet.metrics_recorder import OMITTED_NAMES_WARNING
-from pushsum.fleet.metrics_results import NO_WINDOW_NOTICE, SPLIT_WARNING, FleetMetrics
+from pushsum.metrics.recorder import OMITTED_NAMES_WARNING
+from pushsum.metrics.results import NO_WINDOW_NOTICE, SPLIT_WARNING, FleetMetrics
 from pushsum.reports.figures import PlotSpec, render_series
 from pushsum.reports.page import write_page
 

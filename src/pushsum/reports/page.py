@@ -7,6 +7,7 @@ from pathlib import Path
 
 import jinja2
 
+from pushsum.base.private_files import remove_abandoned_writes, write_private_file
 from pushsum.errors import InvalidInputError
 
 MAX_LISTED_EVENTS = 2000
@@ -18,19 +19,29 @@ def write_page(
     summary: Mapping[str, object],
     plots: Mapping[str, str],
     events: Sequence[tuple[float, str]] = (),
+    *,
+    is_live: bool = False,
 ) -> None:
-    """Write the SVG `plots` by title. Scalars of `summary` form the first table, and each mapping or list a section."""
+    """Write the SVG `plots` by title. Scalars of `summary` form the first table, and each mapping or list a section.
+
+    A page that `is_live` reloads itself, so it is replaced atomically. It is owner-only.
+    """
     environment = jinja2.Environment(loader=jinja2.PackageLoader(__package__), autoescape=True, trim_blocks=True)
     environment.filters["format_value"] = format_value
     sections = {key: value for key, value in summary.items() if isinstance(value, Mapping | list | tuple)}
     page = environment.get_template("report.html").render(
         title=title,
+        is_live=is_live,
         scalars={key: value for key, value in summary.items() if key not in sections},
         sections=sections,
         plots={name: base64.b64encode(svg.encode()).decode() for name, svg in plots.items()},
         events=sorted(events)[:MAX_LISTED_EVENTS],
         event_count=len(events),
     )
+    if is_live:
+        remove_abandoned_writes(Path(path))
+        write_private_file(Path(path), [page.encode(errors="backslashreplace")], overwrite=True)
+        return
     try:
         Path(path).write_text(page, encoding="utf-8")
     except OSError as error:

@@ -59,6 +59,12 @@ class FileSystem(Protocol):
     def rename_file(self, source_name: str, destination_name: str) -> None:
         """Rename atomically, replacing `destination_name`."""
 
+    def get_file_identity(self, name: str) -> str:
+        """Return a value that differs for any copy of the file, also one that overwrites it.
+
+        For a synced file that is never changed, it survives a restart, power loss and a rename of the directory.
+        """
+
     def delete_file(self, name: str) -> None: ...
 
     def sync_directory(self) -> None: ...
@@ -152,6 +158,11 @@ class LocalDirectory:
 
     def rename_file(self, source_name: str, destination_name: str) -> None:
         os.replace(self._path / source_name, self._path / destination_name)
+
+    def get_file_identity(self, name: str) -> str:
+        # No copy can set the change time. The device number is omitted, because a reboot can change it.
+        status = os.stat(self._path / name)
+        return f"{status.st_ino:x}-{status.st_ctime_ns:x}"
 
     def delete_file(self, name: str) -> None:
         os.unlink(self._path / name)

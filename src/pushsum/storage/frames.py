@@ -22,7 +22,8 @@ from pushsum.base.arrays import Buffer, allocate_array
 from pushsum.errors import CorruptDataError, StorageError
 from pushsum.storage.files import File
 
-FORMAT_VERSION = 2
+# The newest one.
+FORMAT_VERSION = 3
 _FILE_MAGIC = b"pushsum\n"
 _FRAME_MAGIC = b"\xf7psf"
 # Magic, format version, synced size, flags.
@@ -71,7 +72,7 @@ class FrameFile:
 
     def scan_frames(self) -> Iterator[Frame]:
         """Verify and yield each frame, up to the end of the file or a torn tail."""
-        self._read_file_header()
+        self.read_file_header()
         file_size = self.file.get_size()
         while frame := self._verify_frame(file_size):
             self.size = frame.offset + _get_padded_size(frame.size)
@@ -138,7 +139,7 @@ class FrameFile:
         self.file.write(0, [fields + _compute_header_checksum(fields, 0)])
         self.synced_size = self.size
 
-    def _read_file_header(self) -> None:
+    def read_file_header(self) -> None:
         header = self.file.read(0, _HEADER_SIZE)
         fields, checksum = header[: _FILE_FIELDS.size], header[_FILE_FIELDS.size :]
         if not header.startswith(_FILE_MAGIC):

@@ -7,30 +7,27 @@ The same rename commits the migration of an older format.
 
 import contextlib
 import math
+import struct
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
-from typing import TypeVar
+from typing import Generic
 
 from pushsum.base.arrays import Buffer
-from pushsum.errors import CorruptDataError, StorageError
-from pushsum.ledger.records import Record
-from pushsum.ledger.state import STATE_SERIALIZER, PeerState
-from pushsum.ledger.transitions import apply_record, estimate_replay_cost
+from pushsum.errors import CorruptDataError, ProtocolError, StorageError
 from pushsum.overlay.effects import Effects
-from pushsum.serialization import DecodeError, Serializer
+from pushsum.serialization import DecodeError
 from pushsum.storage.files import FileSystem, OpenMode
-from pushsum.storage.frames import FILE_HEADER_SIZE, FORMAT_VERSION, MAX_FRAME_OVERHEAD, Frame, FrameFile
-from pushsum.storage.migrations import format1_records, format1_state
-from pushsum.storage.migrations.format1_conversion import BlobEncoders, convert_state
+from pushsum.storage.frames import FILE_HEADER_SIZE, MAX_FRAME_OVERHEAD, Frame, FrameFile
+from pushsum.storage.state_format import BlobEncoders, BlobLoader, Migration, Payload, RecordT, StateFormat, StateT
 
-T = TypeVar("T")
 STATE_NAME = "peer.state"
 # An empty file that proves that the directory has held a state file.
 MARKER_NAME = "peer.marker"
 _TEMPORARY_NAME = "peer.partial"
-_BLOB_PREFIX = "peer.blob."
-_BATCH_SERIALIZER: Serializer[list[Record]] = Serializer(list[Record])
+BLOB_PREFIX = "peer.blob."
+# What a record raises if it decodes, but does not fit the state.
+_REPLAY_ERRORS = (ProtocolError, LookupError, ValueError, AssertionError, struct.error)
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,7 +37,7 @@ class SnapshotPolicy:
     # Snapshots add 1 / max_log_ratio to the bytes written, and the file grows to 1 + max_log_ratio snapshots.
     max_log_ratio: float = 8.0
     # A phone cannot spare that much for a large model. This limit applies as long as the ratio stays above the next.
-    max_log_bytes: int = 180_000_000
+    max_log_bytes: int = 50_000_000
     min_log_ratio: float = 2.0
     # In passes over the model, of about 13 ms each at 5M parameters. It bounds the recovery time of small records.
     max_replay_cost: float = 220.0
@@ -56,8 +53,8 @@ class SnapshotPolicy:
 
 
 @dataclass(frozen=True, slots=True)
-class _Replay:
-    state: PeerState
+class _Replay(Generic[StateT]):
+    state: StateT
     snapshot_bytes: int = 0
     # Of the records after the snapshot.
     cost: float = 0.0
@@ -65,22 +62,27 @@ class _Replay:
     converted_blobs: BlobEncoders = field(default_factory=dict)
 
 
-class Store:
+class Store(Generic[StateT, RecordT]):
     """Saves and recovers one peer's state, and implements `Archive`. Not thread-safe.
 
     The outcome of a failed write or sync is unknown, so after one `StorageError` every call but `close` raises.
     A write that would take `disk_bytes_written` above `max_bytes_written` fails as on a full disk.
     """
 
-    def __init__(self, files: FileSystem, policy: SnapshotPolicy | None = None) -> None:
+    def __init__(
+        self, files: FileSystem, state_format: StateFormat[StateT, RecordT], policy: SnapshotPolicy | None = None
+    ) -> None:
         self.counters = {"disk_bytes_written": 0, "syncs": 0, "snapshots": 0}
         # A snapshot that would take `disk_bytes_written` above this is left to the next run.
         self.snapshot_limit_bytes = math.inf
         self.max_bytes_written = math.inf
         self._files = files
+        self._format = state_format
         self._policy = policy or SnapshotPolicy()
         self._log: FrameFile | None = None
         self._snapshot_bytes = 0
+        # The largest size that a snapshot has had or would have had, since the last one.
+        self._state_bytes = 0
         self._replay_cost = 0.0
         self._blob_names: set[str] = set()
         self._obsolete_blob_names: set[str] = set()
@@ -88,22 +90,23 @@ class Store:
         with _translate_errors(files):
             files.lock()
 
-    def recover(self) -> PeerState | None:
+    def recover(self) -> StateT | None:
         """Return the saved state, now durable and in the current format, or None if there has never been one."""
         with self._guard_failure():
             names = self._files.list_names()
             if not _has_state(self._files, names):
                 return None
             self._log = _open_frames(self._files, STATE_NAME, "write")
-            replay = _replay_log(self._files, self._log)
-            self._snapshot_bytes, self._replay_cost = replay.snapshot_bytes, replay.cost
+            replay = _replay_log(self._files, self._format, self._log)
+            self._snapshot_bytes = self._state_bytes = replay.snapshot_bytes
+            self._replay_cost = replay.cost
             self._blob_names = _list_blob_names(self._files)
             for name in sorted(self._blob_names):
-                with _open_first_frame(self._files, _BLOB_PREFIX + name):
+                with _open_first_frame(self._files, BLOB_PREFIX + name):
                     pass
             if _TEMPORARY_NAME in names:
                 self._files.delete_file(_TEMPORARY_NAME)
-            if self._log.version == FORMAT_VERSION:
+            if self._log.version == self._format.version:
                 self.counters["disk_bytes_written"] += self._log.size - self._log.synced_size + FILE_HEADER_SIZE
                 self._log.repair_tail()
             else:
@@ -117,7 +120,7 @@ class Store:
                 self._create_marker()
             return replay.state
 
-    def create(self, state: PeerState) -> None:
+    def create(self, state: StateT) -> None:
         """Save the first snapshot durably."""
         with self._guard_failure():
             if _has_state(self._files, self._files.list_names()):
@@ -125,7 +128,7 @@ class Store:
             self._write_snapshot(state)
             self._create_marker()
 
-    def save(self, effects: Effects, state: PeerState) -> None:
+    def save(self, effects: Effects[RecordT], state: StateT) -> None:
         """Save `effects.records` atomically, and durably if `effects.must_sync`. `state` must include them."""
         if not (effects.records or effects.must_sync or self._obsolete_blob_names or self._failure) and self._log:
             return
@@ -134,11 +137,11 @@ class Store:
             if log is None:
                 raise StorageError("save was called before recover or create")
             if effects.records:
-                parts = _BATCH_SERIALIZER.encode(effects.records)
-                self._replay_cost += sum(estimate_replay_cost(state, record) for record in effects.records)
+                parts = self._format.batch_serializer.encode(effects.records)
+                self._replay_cost += sum(self._format.estimate_replay_cost(state, record) for record in effects.records)
                 log_bytes = log.size - self._snapshot_bytes + sum(map(len, parts))
-                if self._policy.is_due(self._snapshot_bytes, log_bytes, self._replay_cost) and self._can_afford(state):
-                    log = self._write_snapshot(state)
+                if snapshot_parts := self._encode_due_snapshot(state, log_bytes):
+                    log = self._write_snapshot(state, snapshot_parts)
                 else:
                     self._append_frame(log, parts)
             if effects.must_sync and log.synced_size < log.size:
@@ -147,13 +150,13 @@ class Store:
                 self.counters["disk_bytes_written"] += FILE_HEADER_SIZE
             while self._obsolete_blob_names and log.synced_size == log.size:
                 name = min(self._obsolete_blob_names)
-                self._files.delete_file(_BLOB_PREFIX + name)
+                self._files.delete_file(BLOB_PREFIX + name)
                 self._obsolete_blob_names.remove(name)
                 self._blob_names.remove(name)
 
     def save_blob(self, name: str, parts: list[Buffer]) -> None:
         with self._guard_failure():
-            self._replace_file(_BLOB_PREFIX + name, parts).file.close()
+            self._replace_file(BLOB_PREFIX + name, parts).file.close()
             self._blob_names.add(name)
             self._obsolete_blob_names.discard(name)
 
@@ -163,6 +166,10 @@ class Store:
     def load_blob(self, name: str) -> Buffer:
         with self._guard_failure():
             return _load_blob(self._files, name)
+
+    def get_blob_identity(self, name: str) -> str | None:
+        with self._guard_failure():
+            return self._files.get_file_identity(BLOB_PREFIX + name) if name in self._blob_names else None
 
     def retain_blobs(self, names: set[str]) -> None:
         """Delete the other blobs once the log is next synced: until then the saved state may refer to them."""
@@ -180,26 +187,41 @@ class Store:
                     log.trim_file()
                     log.sync()
 
-    def _can_afford(self, state: PeerState) -> bool:
-        """Return whether a snapshot is within `snapshot_limit_bytes`. After one refusal, none is measured again."""
-        room_bytes = self.snapshot_limit_bytes - self.counters["disk_bytes_written"]
-        if 0 < room_bytes < math.inf and sum(map(len, STATE_SERIALIZER.encode(state))) > room_bytes:
-            self.snapshot_limit_bytes = room_bytes = 0
-        return room_bytes > 0
+    def _encode_due_snapshot(self, state: StateT, log_bytes: int) -> list[Buffer] | None:
+        """Return a snapshot if one of its size is due, and within `snapshot_limit_bytes`.
 
-    def _write_snapshot(self, state: PeerState) -> FrameFile:
+        After one exceeds that limit, none is measured again.
+        """
+        room_bytes = self.snapshot_limit_bytes - self.counters["disk_bytes_written"]
+        if room_bytes <= 0 or not self._policy.is_due(self._state_bytes, log_bytes, self._replay_cost):
+            return None
+        parts = self._format.snapshot_serializer.encode(state)
+        size_bytes = sum(map(len, parts))
+        self._state_bytes = max(self._state_bytes, size_bytes)
+        if not self._policy.is_due(self._state_bytes, log_bytes, self._replay_cost):
+            return None
+        if size_bytes > room_bytes:
+            self.snapshot_limit_bytes = 0
+            return None
+        return parts
+
+    def _write_snapshot(self, state: StateT, parts: list[Buffer] | None = None) -> FrameFile:
+        """`parts` is the encoding of `state`, if the caller has it."""
         # A snapshot deletes the only other copy of the state, so it must not be damaged.
-        state.verify()
-        old_log, self._log = self._log, self._replace_file(STATE_NAME, STATE_SERIALIZER.encode(state))
+        self._format.verify_state(state)
+        parts = parts or self._format.snapshot_serializer.encode(state)
+        old_log, self._log = self._log, self._replace_file(STATE_NAME, parts)
         if old_log is not None:
             old_log.file.close()
-        self._snapshot_bytes, self._replay_cost = self._log.size, 0.0
+        self._snapshot_bytes = self._state_bytes = self._log.size
+        self._replay_cost = 0.0
         self.counters["snapshots"] += 1
         return self._log
 
     def _replace_file(self, name: str, parts: Sequence[Buffer]) -> FrameFile:
         """Atomically and durably replace `name` by a file of one frame, and return that file open."""
         frames = FrameFile(self._files.open_file(_TEMPORARY_NAME, "create"), f"{self._files.location}/{name}")
+        frames.version = self._format.version
         try:
             self._append_frame(frames, parts)
             frames.write_file_header()
@@ -242,18 +264,23 @@ class Store:
             raise
 
 
-def read_state(files: FileSystem) -> PeerState:
+def read_state(files: FileSystem, state_format: StateFormat[StateT, RecordT]) -> StateT:
     """Return the saved state, in the current format, without locking or writing anything."""
     with _translate_errors(files):
-        return _read_log(files).state
+        return _read_log(files, state_format).state
 
 
-def read_blob(files: FileSystem, name: str) -> Buffer:
-    """Return a blob that the result of `read_state` names, without locking or writing anything."""
+def read_directory(files: FileSystem, state_format: StateFormat[StateT, RecordT]) -> tuple[StateT, BlobLoader]:
+    """Return the result of `read_state`, and a loader of the blobs that it names."""
     with _translate_errors(files):
-        if name not in _list_blob_names(files) and (encode_blob := _read_log(files).converted_blobs.get(name)):
-            return bytearray().join(encode_blob())
-        return _load_blob(files, name)
+        replay = _read_log(files, state_format)
+
+    def load_blob(name: str) -> Buffer:
+        with _translate_errors(files):
+            encode_blob = replay.converted_blobs.get(name)
+            return bytearray().join(encode_blob()) if encode_blob else _load_blob(files, name)
+
+    return replay.state, load_blob
 
 
 @contextlib.contextmanager
@@ -293,55 +320,57 @@ def _open_first_frame(files: FileSystem, name: str) -> Iterator[tuple[FrameFile,
 
 
 def _list_blob_names(files: FileSystem) -> set[str]:
-    return {name.removeprefix(_BLOB_PREFIX) for name in files.list_names() if name.startswith(_BLOB_PREFIX)}
+    return {name.removeprefix(BLOB_PREFIX) for name in files.list_names() if name.startswith(BLOB_PREFIX)}
 
 
 def _load_blob(files: FileSystem, name: str) -> Buffer:
-    with _open_first_frame(files, _BLOB_PREFIX + name) as (frames, frame):
+    with _open_first_frame(files, BLOB_PREFIX + name) as (frames, frame):
         return frames.read_range(frame.offset, frame.size)
 
 
-def _read_log(files: FileSystem) -> _Replay:
+def _open_log(files: FileSystem) -> FrameFile:
     if not _has_state(files, files.list_names()):
         raise StorageError(f"{files.location} is not a peer's data directory: it has no {STATE_NAME}")
-    log = _open_frames(files, STATE_NAME, "read")
+    return _open_frames(files, STATE_NAME, "read")
+
+
+def _read_log(files: FileSystem, state_format: StateFormat[StateT, RecordT]) -> _Replay[StateT]:
+    log = _open_log(files)
     with contextlib.closing(log.file):
-        return _replay_log(files, log)
+        return _replay_log(files, state_format, log)
 
 
-def _replay_log(files: FileSystem, log: FrameFile) -> _Replay:
-    """Replay a state file of any format, and verify the result."""
+def _replay_log(files: FileSystem, state_format: StateFormat[StateT, RecordT], log: FrameFile) -> _Replay[StateT]:
+    """Replay a state file of `state_format`, or of one that it migrates, and verify the result."""
     frames = log.scan_frames()
-    snapshot = _get_first_frame(files, frames)
+    snapshot, batches = Payload(log, _get_first_frame(files, frames)), (Payload(log, frame) for frame in frames)
     try:
-        if log.version == FORMAT_VERSION:
-            state, snapshot_bytes = _decode_frame(STATE_SERIALIZER, log, snapshot), log.size
-            cost = sum(_replay_batch(state, _decode_frame(_BATCH_SERIALIZER, log, frame)) for frame in frames)
-            replay = _Replay(state, snapshot_bytes, cost)
+        if log.version == state_format.version:
+            state, snapshot_bytes = snapshot.decode(state_format.snapshot_serializer), log.size
+            replay = _Replay(state, snapshot_bytes, sum(_replay_batch(state_format, state, each) for each in batches))
         else:
-            replay = _replay_format1(files, log, snapshot, frames)
+            state, blobs = _migrate_log(state_format.migrations[log.version], files, snapshot, batches)
+            replay = _Replay(state, converted_blobs=blobs)
     except DecodeError as error:
         raise CorruptDataError(f"{files.location}/{STATE_NAME} is corrupt before offset {log.size}: {error}") from error
-    replay.state.verify()
+    state_format.verify_state(replay.state)
     return replay
 
 
-def _replay_format1(files: FileSystem, log: FrameFile, snapshot: Frame, batches: Iterator[Frame]) -> _Replay:
-    old_state = _decode_frame(format1_state.SNAPSHOT_SERIALIZER, log, snapshot)
-    for frame in batches:
-        for record in _decode_frame(format1_records.BATCH_SERIALIZER, log, frame):
-            record.apply_to(old_state)
-    old_blobs = {name: partial(_load_blob, files, name) for name in _list_blob_names(files)}
-    state, blobs = convert_state(old_state, old_blobs)
-    return _Replay(state, converted_blobs=blobs)
+def _migrate_log(
+    migrate: Migration[StateT], files: FileSystem, snapshot: Payload, batches: Iterator[Payload]
+) -> tuple[StateT, BlobEncoders]:
+    try:
+        return migrate(snapshot, batches, partial(_load_blob, files))
+    except _REPLAY_ERRORS as error:
+        raise DecodeError(f"it cannot be migrated: {error!r:.200}") from error
 
 
-def _replay_batch(state: PeerState, records: list[Record]) -> float:
+def _replay_batch(state_format: StateFormat[StateT, RecordT], state: StateT, batch: Payload) -> float:
+    records = batch.decode(state_format.batch_serializer)
     for record in records:
-        apply_record(state, record)
-    return sum(estimate_replay_cost(state, record) for record in records)
-
-
-def _decode_frame(serializer: Serializer[T], log: FrameFile, frame: Frame) -> T:
-    # Each array gets its own allocation, so that a long-lived one does not keep the whole frame in memory.
-    return serializer.decode_ranges(lambda offset, size: log.read_range(frame.offset + offset, size), frame.size)
+        try:
+            state_format.apply_record(state, record)
+        except _REPLAY_ERRORS as error:
+            raise DecodeError(f"a record does not apply to the state: {error!r:.200}") from error
+    return sum(state_format.estimate_replay_cost(state, record) for record in records)

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from itertools import pairwise
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from pushsum.base.arrays import Array, Bounds, Float32Array, Float64Array
 
@@ -43,10 +44,17 @@ def round_to_float32(values: Array) -> Float32Array:
     return result.clip(-FLOAT32_MAX, FLOAT32_MAX) if np.isinf(result).any() else result
 
 
+def convert_to_estimate(values: Array, size: int, dtype: DTypeLike) -> Array:
+    """Return `values` in an estimate's `dtype`. An empty array stands for `size` zeros."""
+    if not len(values):
+        return np.zeros(size, dtype)
+    return round_to_float32(values) if np.dtype(dtype).itemsize == 4 else values.astype(dtype)
+
+
 def compute_rms(values: Array, bounds: Bounds) -> Float64Array:
     """Return each segment's root mean square. It is not bit-exact across machines, so no replayed record may use it."""
-    segments = (values[start:end].astype(np.float64, copy=False) for start, end in pairwise(bounds))
-    return np.sqrt([np.einsum("i,i", segment, segment) / len(segment) for segment in segments])
+    segments = (values[start:end] for start, end in pairwise(bounds))
+    return np.sqrt([np.einsum("i,i", segment, segment, dtype=np.float64) / len(segment) for segment in segments])
 
 
 def compute_max_magnitude(values: Array) -> float:

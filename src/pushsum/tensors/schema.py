@@ -7,6 +7,7 @@ bools are rounded to nearest (ties to even), and every value is clipped to the d
 import itertools
 import json
 import math
+from bisect import bisect_left, bisect_right
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 from functools import cache, cached_property
@@ -147,8 +148,23 @@ class TensorSchema:
 
     def unflatten(self, flat: Array) -> Tensors:
         """Return fresh tensors in the schema's dtypes, rounded and clipped as the module describes."""
-        views, is_finite = self.split(flat), _is_in_range(flat)
-        return {spec.name: _cast_array(views[spec.name], spec.dtype, is_finite) for spec in self.specs}
+        return self.unflatten_parts([flat])
+
+    def unflatten_parts(self, parts: Iterable[Array]) -> Tensors:
+        """Return `unflatten` of the concatenation of `parts`, without building that."""
+        outputs, offsets, stop = (
+            [allocate_array(each.size, resolve_dtype(each.dtype)) for each in self.specs],
+            self._offsets,
+            0,
+        )
+        for part in parts:
+            start, stop, is_finite = stop, stop + len(part), _is_in_range(part)
+            for index in range(bisect_right(offsets, start) - 1, bisect_left(offsets, stop)):
+                low, high, offset = max(start, offsets[index]), min(stop, offsets[index + 1]), offsets[index]
+                output = outputs[index][low - offset : high - offset]
+                _cast_array(part[low - start : high - start], output, self.specs[index].dtype, is_finite)
+        assert stop == self.size, "parts must have all values of the model"
+        return {spec.name: output.reshape(spec.shape) for spec, output in zip(self.specs, outputs, strict=True)}
 
     def split(self, flat: Array) -> Tensors:
         """Return reshaped views of `flat`, with no cast."""
@@ -231,15 +247,13 @@ def _is_in_range(values: Array) -> bool:
     return bool(-limit <= values.min(initial=0) and values.max(initial=0) <= limit)
 
 
-def _cast_array(values: Array, dtype_name: str, is_finite: bool) -> Array:
-    result = allocate_array(values.size, resolve_dtype(dtype_name)).reshape(values.shape)
-    if values.dtype == result.dtype and is_finite:
-        result[...] = values
-        return result
-    if result.dtype.kind in "biu":
+def _cast_array(values: Array, output: Array, dtype_name: str, is_finite: bool) -> None:
+    if values.dtype == output.dtype and is_finite:
+        output[...] = values
+        return
+    if output.dtype.kind in "biu":
         values = np.rint(values, dtype=np.float64)
-    np.clip(values, *_get_finite_range(dtype_name), out=result, casting="unsafe", dtype=np.float64)
-    return result
+    np.clip(values, *_get_finite_range(dtype_name), out=output, casting="unsafe", dtype=np.float64)
 
 
 @cache

@@ -1,4 +1,4 @@
-"""Flat vectors stored without their all-zero blocks, so that a sparse update costs few flash writes."""
+"""Flat vectors without their all-zero blocks, as logs of disk formats 1 and 2 store updates."""
 
 from dataclasses import dataclass
 
@@ -7,8 +7,6 @@ import numpy as np
 from pushsum.base.arrays import Array
 
 _BLOCK_SIZE = 32
-# Above this fraction of non-zero blocks, omitting the rest is not worth a copy.
-_MAX_SPARSE_DENSITY = 0.9
 
 
 @dataclass(frozen=True, slots=True)
@@ -17,17 +15,6 @@ class SparseVector:
     block_mask: bytes
     # The kept blocks, then the final partial block.
     values: Array
-
-    @classmethod
-    def from_dense(cls, dense: Array) -> "SparseVector":
-        blocks, tail = _split_blocks(dense)
-        # The first value of each block is usually enough to show that the vector is dense.
-        if np.count_nonzero(blocks[:, 0]) >= _MAX_SPARSE_DENSITY * len(blocks):
-            return cls(b"", dense)
-        is_kept = (blocks != 0).any(axis=1)
-        if np.count_nonzero(is_kept) >= _MAX_SPARSE_DENSITY * len(blocks):
-            return cls(b"", dense)
-        return cls(np.packbits(is_kept).tobytes(), np.concatenate([blocks[is_kept].ravel(), tail]))
 
     def expand_range(self, start: int, stop: int, size: int) -> Array | None:
         """Return the values in [start, stop) of the vector of `size` values, or None if all were omitted."""

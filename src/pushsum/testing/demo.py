@@ -46,7 +46,7 @@ class DemoResult:
     initial_loss: float
     final_loss: float
     worst_final_loss: float
-    # Relative L2 distance of the worst peer from the average that the receipts define.
+    # Relative L2 distance of the worst peer from the mean of all final estimates.
     error: float
     convergence_rounds: int
     is_converged: bool
@@ -115,9 +115,9 @@ def run_demo(
         initial_loss=next_word.compute_loss(workload.get_model(0), dataset.held_out),
         final_loss=max(timeline.series["loss"])[1],
         worst_final_loss=max(timeline.series["worst_loss"])[1],
-        error=check_result.error_against_receipts,
+        error=check_result.error,
         convergence_rounds=scenario.checks.convergence_rounds if rounds is None else round(rounds),
-        is_converged=rounds is not None and check_result.error_against_receipts <= scenario.checks.target_error,
+        is_converged=rounds is not None and check_result.error <= scenario.checks.target_error,
         is_balanced=check_result.promises_kept["conservation"],
         bytes_sent=check_result.counters.get("bytes_sent", 0),
     )

@@ -50,9 +50,7 @@ class BaseCallback:
         return self
 
     def __exit__(self, exception_type: type[BaseException] | None, *exception_info: object) -> None:
-        with contextlib.closing(self):
-            if self._trainer and exception_type:
-                self._trainer.__exit__(exception_type)
+        self.close()
 
     def _join_swarm(self, model: torch.nn.Module, world_size: int) -> None:
         if world_size != 1:

@@ -18,13 +18,13 @@ _FORMAT = "pushsum-trainer-1"
 
 @dataclass(frozen=True, slots=True)
 class Deferral:
-    """Describes progress that has not been submitted, because the peer could not mix it."""
+    """Describes progress that has not been submitted, because the peer took no further step."""
 
-    # The `round_index` of the estimate that it started from.
+    # The `round_index` from which its age counts.
     base_round_index: int
     # How many updates it would have been.
     interval_count: int = 0
-    # The norm of any unpublished updates with which the peer was cut off. They count toward its one update.
+    # The norm of any unpublished step with which the peer was cut off. That counts toward its one update.
     unpublished_norm: float = 0.0
     generation: int = 0
 

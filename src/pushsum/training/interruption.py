@@ -17,7 +17,7 @@ from pushsum.peer.system_clock import read_clock
 
 T = TypeVar("T")
 
-_CHECK_INTERVAL_S = 0.2
+_CHECK_INTERVAL_S = 0.1
 # A call that saves progress is not abandoned sooner than this.
 _MIN_SAVE_DURATION_S = 0.8
 
@@ -36,11 +36,6 @@ class Waiter:
         self._interrupt_count = 0
         self._deadline = math.inf
 
-    @property
-    def has_deadline(self) -> bool:
-        """Whether the caller is in a block of `limit_calls`."""
-        return self._deadline < math.inf
-
     def interrupt_waits(self) -> None:
         self._interrupt_count += 1
         self.interrupt_event.set()
@@ -51,6 +46,10 @@ class Waiter:
     def sleep_until(self, deadline: float) -> None:
         while (remaining_s := deadline - self.read_clock()) > 0 and not self.interrupt_event.is_set():
             time.sleep(min(remaining_s, _CHECK_INTERVAL_S))
+
+    def pause_briefly(self) -> None:
+        """Sleep between two polls of a wait that an interrupt does not end."""
+        time.sleep(_CHECK_INTERVAL_S / 2)
 
     def run_call(self, function: Callable[[], T]) -> T:
         """Return `function()`. It runs in a thread, so that a peer that has stopped answering can be abandoned."""

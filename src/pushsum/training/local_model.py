@@ -25,7 +25,7 @@ from pushsum.training.step_history import StepHistory
 # unless the estimate has a negative value above this fraction of its RMS.
 _MIN_SIGN_SAMPLE_SIZE = 32
 _MAX_NOISE_RATIO = 0.1
-# Steps that start from none of an unpublished update repeat it. Steps that start from all of it undo the part that
+# Intervals that start from none of an unpublished step repeat it. Those that start from all of it undo the part that
 # averaging is about to remove. A statistic starts from all of it, because each interval would repeat the whole rest.
 _UNPUBLISHED_FRACTION = 0.5
 
@@ -69,7 +69,7 @@ class LocalModel:
     def load_estimate(self, estimate: Tensors, *, keep_progress: bool, offset: Tensors | None = None) -> None:
         """Set the model to `estimate`, plus the progress since the last step if `keep_progress`.
 
-        `offset` is the sum of the unpublished updates. It moves the model until the next load, and is not progress.
+        `offset` is the unpublished step. It moves the model until the next load, and is not progress.
         """
         self._guard.check_structure()
         self.finish_write()
@@ -188,6 +188,15 @@ class LocalModel:
             weights = {name: np.asarray(each + progress[name]) for name, each in origins.items()}
             self._write_weights(_Write(weights, progress, progress))
 
+    def replace_progress(self, progress: Tensors) -> None:
+        """Set the model to the values that it would have with `progress`, which is zero for a tensor that it omits."""
+        self._guard.check_structure()
+        self.finish_write()
+        origins = {name: self._origin[name] for name in self._select_roles()}
+        progress = {name: progress.get(name, np.zeros((), each.dtype)) for name, each in origins.items()}
+        weights = {name: np.asarray(each + progress[name]) for name, each in origins.items()}
+        self._write_weights(_Write(weights, progress, self._saved_progress, keeps_steps=False))
+
     def compute_step(self, scale: float) -> Tensors:
         """Return `scale` times the progress as a delta for the peer, or raise InvalidInputError if it is not finite."""
         progress = self._compute_finite_progress()
@@ -196,9 +205,6 @@ class LocalModel:
     def clear_progress(self) -> None:
         zeros = {name: np.zeros((), self._origin[name].dtype) for name in self._select_roles()}
         self._apply_write(_Write({}, zeros, {}, keeps_steps=False))
-
-    def create_zero_delta(self) -> Tensors:
-        return self._add_local_zeros({name: np.zeros(each.shape, each.dtype) for name, each in self._origin.items()})
 
     def _write_weights(self, write: _Write, is_reset: bool = False) -> None:
         copies = self._adapter.prepare_load(write.values, is_reset=is_reset)

@@ -7,8 +7,8 @@ from collections import deque
 from typing import SupportsFloat
 
 from pushsum.errors import InvalidInputError, PeerUnavailableError, PushsumError
-from pushsum.fleet.metrics_recorder import MetricRecorder, convert_metric
-from pushsum.fleet.metrics_results import MetricValue
+from pushsum.metrics.recorder import MetricRecorder, convert_metric
+from pushsum.metrics.results import MetricValue
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.peer import Peer
 from pushsum.training.interruption import Waiter, start_thread

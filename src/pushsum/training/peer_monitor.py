@@ -1,14 +1,11 @@
-"""What the trainer knows about its peer: its status, which updates are unpublished, and bounded waits for both."""
+"""What the trainer knows about its peer: its status, its estimate and its unpublished step, with bounded waits."""
 
 import contextlib
-import math
 from collections import Counter
 from collections.abc import Callable
-from dataclasses import dataclass
 from functools import partial
-from typing import Any
+from typing import Any, NamedTuple
 
-from pushsum.base import tuning
 from pushsum.base.arrays import Tensors
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, StaleUpdateError
 from pushsum.peer.interface import PeerInterface
@@ -17,23 +14,18 @@ from pushsum.results import Estimate, Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.training.interruption import CallInterruptedError, Waiter
 from pushsum.training.metric_buffer import MetricBuffer
-from pushsum.training.rounding import compute_total_norm
 
 POLL_INTERVAL_ROUNDS = 0.1
-# Missing weight usually arrives within this time. After it, steps are scaled to the weight that the group has.
-_WEIGHT_WAIT_ROUNDS = 3
-# An update that misses its round's upload phase is still unpublished when the next one is saved.
-_MAX_UNPUBLISHED_COUNT = 2
-# Publishes are a round apart, and their times are measured with the jitter of a call to the peer.
-_JITTER_ROUNDS = 0.5
+# Blocks are a round apart, and their times are measured with the jitter of a call to the peer.
+_MIN_READ_INTERVAL_ROUNDS = 0.5
+# A step on a slow link, or in a batch that is not full, extends a wait by up to this fraction of K rounds.
+_MAX_WAIT_EXTENSION = 0.75
 _MIN_RECONNECTION_TIMEOUT_S = 3.0
 
 
-@dataclass(frozen=True, slots=True)
-class UnpublishedUpdate:
+class SavedStep(NamedTuple):
     delta: Tensors
     receipt: Receipt
-    save_time: float
 
 
 class PeerMonitor:
@@ -42,21 +34,22 @@ class PeerMonitor:
         self._waiter = waiter
         self._counters = counters
         self.metrics = MetricBuffer(peer, waiter)
-        self.unpublished: list[UnpublishedUpdate] = []
+        # This trainer's last step, until another disk has it. A peer that is cut off may still publish it alone.
+        self.pending_step: SavedStep | None = None
+        # The rounds in which the peer has mixed while it had an unpublished step. They do not make progress stale.
+        self.blocked_round_count = 0
         self._has_timed_out = False
-        # Since when the peer has been waiting for weight.
-        self._weight_wait_time = math.inf
         self.app_settings: dict[str, Any] = {}
         self._settings_version = 0
         self._read_status()
-        # Any of an earlier trainer's updates may be unpublished. Steps need not wait for a rebase.
-        self._initial_update_count = self.status.update_count - (self.status.unacknowledged_rebase_count or 0)
+        # The `update_index` of the last step, which is an earlier trainer's until this one has saved one.
+        self._last_update_index = self.status.update_count
         self.estimate = waiter.run_call(peer.get_estimate)
-        self._record_estimate(self.estimate)
+        self._estimate_mix_time, self._estimate_update_index = self._mix_time, self._released_index
 
     @property
     def is_alone(self) -> bool:
-        """Whether the peer is its swarm's only member, whose updates enter its estimate at once."""
+        """Whether the peer is its swarm's only member, whose steps enter its estimate at once."""
         return self.status.is_current and self.is_isolated
 
     @property
@@ -65,39 +58,33 @@ class PeerMonitor:
 
     @property
     def is_mixing(self) -> bool:
-        status, waited_s = self.status, self._waiter.read_clock() - self._weight_wait_time
-        may_scale_step = status.mean_partner_weight > 0 and waited_s > _WEIGHT_WAIT_ROUNDS * status.round_period_s
-        has_weight = not status.is_waiting_for_weight or (may_scale_step and status.group_size > 1)
-        return status.is_current and has_weight and not status.is_throttled
-
-    @property
-    def must_wait_for_budget(self) -> bool:
-        """Deferred progress is worth at most one update, so a peer that cannot mix spends no budget on it either."""
-        status = self.status
-        is_saving_credit = bool(status.budget_remaining_s) and not self.is_mixing
-        return (status.is_throttled or is_saving_credit) and not (status.is_budget_spent or status.credentials_error)
-
-    @property
-    def can_submit(self) -> bool:
-        """Whether another update would mix, and not pile up behind earlier ones."""
-        if self.status.is_waiting_for_weight:
-            # A step makes the peer withhold the earlier updates.
-            return self.is_mixing
-        if not self.is_mixing or self.status.settled_update_index < self._initial_update_count:
-            return False
-        # Only a later mix proves that the peer was not already cut off while an update was trained.
-        return len(self.unpublished) < _MAX_UNPUBLISHED_COUNT and all(
-            self.mix_time > update.save_time for update in self.unpublished
-        )
+        return self.status.is_current and not self.status.is_throttled
 
     @property
     def is_mixing_on_time(self) -> bool:
         return self.is_mixing and not self._has_timed_out
 
-    def can_submit_early(self, *, is_last: bool) -> bool:
-        """Return whether a trainer that is stopping may add its progress to updates that are not overdue."""
-        count = len(self.unpublished)
-        return self.is_mixing_on_time and count > 0 and (is_last or count <= _MAX_UNPUBLISHED_COUNT)
+    @property
+    def has_unpublished_step(self) -> bool:
+        return self._estimate_update_index < self._last_update_index
+
+    @property
+    def can_submit(self) -> bool:
+        """Whether another step would mix, and not queue behind an earlier one."""
+        return self.is_mixing and not self.has_unpublished_step and self.pending_step is None
+
+    @property
+    def must_wait_for_budget(self) -> bool:
+        """Deferred progress is worth at most one step, so a peer that cannot publish spends no budget on it either."""
+        status = self.status
+        is_blocked = not self.is_mixing or (self._has_timed_out and self.has_unpublished_step)
+        must_wait = status.is_throttled or (is_blocked and bool(status.budget_remaining_s))
+        return must_wait and not (status.is_budget_spent or status.credentials_error)
+
+    @property
+    def _released_index(self) -> int:
+        """The last update for which the next step need not wait."""
+        return max(self.status.mixed_update_index, self.status.lent_update_index)
 
     def confirm_budget_spent(self) -> bool:
         """Return whether the budget was spent, and the peer has not restarted with a new one since."""
@@ -106,64 +93,78 @@ class PeerMonitor:
         except PeerUnavailableError:
             return True
 
-    def measure_unpublished(self) -> float:
-        """Return the sum of the unpublished updates' L2 norms."""
-        return sum(compute_total_norm(update.delta) for update in self.unpublished)
-
-    def has_mixed_since(self, mix_time: float, round_count: float = 1.0) -> bool:
-        """Return whether the peer's last mix is at least `round_count` rounds after the one at `mix_time`."""
-        return self.mix_time - mix_time > (math.ceil(round_count) - _JITTER_ROUNDS) * self.status.round_period_s
+    def record_step(self, delta: Tensors, receipt: Receipt) -> None:
+        if receipt.generation == self.estimate.generation:
+            self.pending_step, self._last_update_index = SavedStep(delta, receipt), receipt.update_index
 
     def refresh_state(self, *, must_read_estimate: bool = False, estimate: Estimate | None = None) -> None:
         """Read the status, and the estimate if it has changed and the caller has not just read it."""
         previous = self.status
         self._read_status()
         self.metrics.flush_values()
-        update_count = max([previous.update_count, *(each.receipt.update_index for each in self.unpublished)])
-        if is_replaced := self.status.peer_id != previous.peer_id or self.status.update_count < update_count:
-            # An empty or restored disk never publishes the updates that it lacks.
-            self.unpublished, self._initial_update_count, self._has_timed_out = [], 0, False
+        status = self.status
+        if is_replaced := status.update_count < max(previous.update_count, self._last_update_index):
+            # An empty or restored disk never publishes the steps that it lacks.
+            self.pending_step, self._last_update_index = None, status.update_count
+        has_mixed = self._mix_time - self._estimate_mix_time > _MIN_READ_INTERVAL_ROUNDS * status.round_period_s
         has_changed = (
             is_replaced
-            or self.status.is_current != self.estimate.is_current
-            or self.status.generation != self.estimate.generation
-            or self.status.settled_update_index != self._estimate_update_index
-            or (self.has_mixed_since(self._estimate_mix_time) and not self.is_alone)
+            or status.peer_id != previous.peer_id
+            or status.is_current != self.estimate.is_current
+            or status.generation != self.estimate.generation
+            or self._released_index != self._estimate_update_index
+            or (has_mixed and not self.is_alone)
         )
         if estimate or has_changed or must_read_estimate:
             self._record_estimate(estimate or self._waiter.run_call(self._peer.get_estimate))
-        if self.can_submit and not self.unpublished:
+        if self.pending_step and not self.has_unpublished_step:
+            self._check_receipt(self.pending_step.receipt.update_id)
+        if self.can_submit:
             self._has_timed_out = False
 
     def wait_until_published(self, timeout_rounds: float) -> None:
-        self.wait_until(lambda: not self.unpublished, timeout_rounds)
+        self.wait_until(lambda: not self.has_unpublished_step, timeout_rounds)
 
-    def wait_for_reconnection(self, max_timeout_s: float) -> None:
-        """Let a peer that has only just lost its connections, as after a sleep, dial. An interrupt does not skip it."""
+    def wait_before_last_step(self, max_timeout_s: float) -> None:
+        """Wait until the peer takes another step, even after an earlier interrupt.
+
+        A peer that has only just lost its connections, as after a sleep, gets half of `max_timeout_s` to dial.
+        """
         if self._has_timed_out or self.is_isolated:
             return
-        status = self._waiter.run_call(self._peer.get_status)
-        if status.connection_count or not status.contact_count or status.is_throttled:
-            return
-        timeout_s = min(max_timeout_s, max(_MIN_RECONNECTION_TIMEOUT_S, status.round_period_s))
-        with contextlib.suppress(PeerTimeoutError, CallInterruptedError):
-            self._waiter.run_call(partial(self._peer.wait_for_estimate, timeout_s=timeout_s))
         self.refresh_state()
+        status = self.status
+        if self.can_submit or status.is_throttled or not status.contact_count:
+            return
+        if not status.connection_count:
+            max_timeout_s = min(max_timeout_s / 2, max(_MIN_RECONNECTION_TIMEOUT_S, status.round_period_s))
+        receipt, deadline = self.pending_step and self.pending_step.receipt, self._waiter.read_clock() + max_timeout_s
+        was_interrupted = self._waiter.interrupt_event.is_set()
+        with contextlib.suppress(PeerTimeoutError, CallInterruptedError, StaleUpdateError):
+            self._waiter.run_call(partial(self._peer.wait_for_estimate, mixed_after=receipt, timeout_s=max_timeout_s))
+            self.refresh_state()
+            while self.pending_step and self.is_mixing and self._waiter.read_clock() < deadline:
+                if self._waiter.interrupt_event.is_set() and not was_interrupted:
+                    return
+                self._waiter.pause_briefly()
+                self.refresh_state()
 
-    def wait_for_budget(self) -> None:
-        """This ends with the budget's duration at the latest."""
+    def wait_for_budget(self, timeout_rounds: float) -> None:
         waiter = self._waiter
+        deadline = waiter.read_clock() + timeout_rounds * self.status.round_period_s
         while self.must_wait_for_budget and not waiter.interrupt_event.is_set():
+            if waiter.read_clock() >= deadline:
+                return
             waiter.sleep_until(waiter.read_clock() + POLL_INTERVAL_ROUNDS * self.status.round_period_s)
             self.refresh_state()
         self._has_timed_out = False
 
     def wait_until(self, predicate: Callable[[], bool], timeout_rounds: float) -> None:
-        """After one timeout, no call waits until the peer mixes again."""
+        """After one timeout, no call waits until the peer takes a step again."""
         waiter, period_s, start_time = self._waiter, self.status.round_period_s, self._waiter.read_clock()
         deadline = start_time
-        while not (predicate() or self._has_timed_out or self.is_isolated or waiter.interrupt_event.is_set()):
-            if self.status.phase == "dormant":
+        while not (predicate() or self._has_timed_out or waiter.interrupt_event.is_set()):
+            if self.status.phase == "dormant" or (self.is_isolated and not self.status.is_current):
                 return
             deadline = max(deadline, self._compute_deadline(start_time, timeout_rounds))
             timeout_s = min(deadline - waiter.read_clock(), POLL_INTERVAL_ROUNDS * period_s)
@@ -174,24 +175,20 @@ class PeerMonitor:
                 self.refresh_state(estimate=self._poll_estimate(timeout_s))
 
     def _compute_deadline(self, start_time: float, timeout_rounds: float) -> float:
-        """Return the end of a wait that began at `start_time`. Only a wait without a caller's deadline is extended."""
+        """Return the end of a wait that began at `start_time`. A peer that still mixes is not cut off, only delayed."""
         status = self.status
-        if not self._waiter.has_deadline:
-            # A slow peer uploads many times less often than once a round.
-            timeout_rounds = max(timeout_rounds, status.is_leaf * status.staleness_limit_rounds / 2)
-            if status.is_waiting_for_batch and self.is_mixing:
-                # The batch waits for slower members. A peer that still mixes is not cut off.
-                max_wait_s = tuning.EXPECTED_STEP_WAIT_FRACTION * status.staleness_limit_rounds * status.round_period_s
-                start_time += min(max(0.0, self.mix_time - start_time), max_wait_s)
+        if self.is_mixing and timeout_rounds:
+            max_extension_s = _MAX_WAIT_EXTENSION * status.staleness_limit_rounds * status.round_period_s
+            start_time += min(max(0.0, self._mix_time - start_time), max_extension_s)
         return start_time + timeout_rounds * status.round_period_s
 
     def _poll_estimate(self, timeout_s: float) -> Estimate | None:
-        """Wait for `timeout_s`, or return the estimate as soon as the last unpublished update is in it."""
-        if not self.unpublished:
+        """Wait for `timeout_s`, or return the estimate as soon as the unpublished step is in it."""
+        if self.pending_step is None or not self.has_unpublished_step:
             self._waiter.sleep_until(self._waiter.read_clock() + timeout_s)
             return None
-        wait = partial(self._peer.wait_for_estimate, mixed_after=self.unpublished[-1].receipt, timeout_s=timeout_s)
-        # After a switch of generation, the refresh that follows forgets the dropped updates.
+        wait = partial(self._peer.wait_for_estimate, mixed_after=self.pending_step.receipt, timeout_s=timeout_s)
+        # After a switch of generation, the refresh that follows forgets the dropped step.
         with contextlib.suppress(PeerTimeoutError, StaleUpdateError):
             return self._waiter.run_call(wait)
         return None
@@ -199,23 +196,31 @@ class PeerMonitor:
     def _read_status(self) -> None:
         self.status = self._waiter.run_call(self._peer.get_status)
         self.metrics.round_period_s = self.status.round_period_s
-        start_time = min(self._weight_wait_time, self._waiter.read_clock())
-        self._weight_wait_time = start_time if self.status.is_waiting_for_weight else math.inf
         # When the estimate last mixed, on the waiter's clock.
-        self.mix_time = self._waiter.read_clock() - self.status.rounds_since_mix * self.status.round_period_s
+        self._mix_time = self._waiter.read_clock() - self.status.rounds_since_mix * self.status.round_period_s
         if self.status.settings_version > self._settings_version:
             settings = self._waiter.run_call(self._peer.get_settings)
             self.app_settings, self._settings_version = settings.app, settings.version
 
     def _record_estimate(self, estimate: Estimate) -> None:
-        status = self.status
-        if estimate.generation != self.estimate.generation:
+        status, previous = self.status, self.estimate
+        if estimate.generation != previous.generation:
             check_schema(
-                estimate.generation, *(TensorSchema.from_tensors(each.tensors) for each in (estimate, self.estimate))
+                estimate.generation, *(TensorSchema.from_tensors(each.tensors) for each in (estimate, previous))
             )
-            self.unpublished = []
+            self.pending_step, self._last_update_index = None, 0
+        # A longer gap between two estimates is an absence.
+        round_count = estimate.round_index - previous.round_index
+        if self.has_unpublished_step and 0 < round_count <= status.staleness_limit_rounds / 2:
+            self.blocked_round_count += round_count
         self.estimate = estimate
-        self._estimate_mix_time, self._estimate_update_index = self.mix_time, status.settled_update_index
-        self.unpublished = [
-            each for each in self.unpublished if each.receipt.update_index > status.settled_update_index
-        ]
+        self._estimate_mix_time, self._estimate_update_index = self._mix_time, self._released_index
+
+    def _check_receipt(self, update_id: str) -> None:
+        receipt = self._waiter.run_call(partial(self._peer.get_receipt, update_id))
+        if receipt and not receipt.scale:
+            self._counters["stale_updates"] += 1
+        is_last_member = self.status.is_current and not self.status.connection_count
+        is_lent = receipt is not None and receipt.update_index <= self.status.lent_update_index
+        if receipt is None or receipt.is_final or not receipt.scale or is_last_member or is_lent:
+            self.pending_step = None

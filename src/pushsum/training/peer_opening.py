@@ -5,8 +5,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from pushsum.base.arrays import Tensors
-from pushsum.errors import GenerationMismatchError, InvalidInputError, PeerTimeoutError, PeerUnavailableError
-from pushsum.peer.interface import PeerInterface
+from pushsum.errors import InvalidInputError
 from pushsum.peer.peer import Peer
 from pushsum.training.adapters import ModelAdapter, copy_optimizer_state, copy_shared_tensors
 from pushsum.training.model_guard import ModelGuard, refuse_frozen_names
@@ -29,16 +28,7 @@ def open_peer(adapter: ModelAdapter, *, is_resumed: bool, **arguments: Any) -> P
                 return peer
         except InvalidInputError as error:
             errors.append(error)
-    if is_resumed and isinstance(errors[0], GenerationMismatchError):
-        close_peer(Peer(constants=constants, **arguments), GenerationMismatchError)
     raise errors[0]
-
-
-def close_peer(peer: PeerInterface, error_type: type[BaseException] | None) -> None:
-    """Close `peer`. After a `GenerationMismatchError` it may not return for long, so it hands its weight over first."""
-    with contextlib.closing(peer), contextlib.suppress(PeerTimeoutError, PeerUnavailableError):
-        if error_type is GenerationMismatchError and peer.get_status().contact_count:
-            peer.suspend()
 
 
 def _iterate_models(adapter: ModelAdapter, is_resumed: bool) -> Iterator[Tensors | None]:

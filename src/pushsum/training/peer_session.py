@@ -12,17 +12,12 @@ T = TypeVar("T")
 
 
 class PeerSession:
-    """Create it before reading the checkpoint. `rebase` is `TrainerSettings.rebase`."""
+    """Create it before reading the checkpoint."""
 
-    def __init__(self, peer: PeerInterface, waiter: Waiter, *, rebase: bool) -> None:
+    def __init__(self, peer: PeerInterface, waiter: Waiter) -> None:
         self._peer = peer
         self._waiter = waiter
-        self._rebase = rebase
-        self._number: int | None = None
-        # During an upgrade, the peer's process may run release 0.3, which has neither sessions nor rebases.
-        self.is_supported = waiter.run_call(peer.get_status).unacknowledged_rebase_count is not None
-        if self.is_supported:
-            self._start()
+        self._number = waiter.run_call(peer.start_session)
 
     def run_write(self, write: Callable[..., T], check_write: Callable[[], None] = lambda: None) -> T:
         """Return `write(session_number=...)`. If a restart or another trainer has ended the session, start another.
@@ -32,10 +27,6 @@ class PeerSession:
         try:
             return self._waiter.run_call(partial(write, session_number=self._number))
         except UpdateConflictError:
-            self._start()
+            self._number = self._waiter.run_call(self._peer.start_session)
         check_write()
         return self._waiter.run_call(partial(write, session_number=self._number))
-
-    def _start(self) -> None:
-        self._waiter.run_call(partial(self._peer.configure_rebase, is_enabled=self._rebase))
-        self._number = self._waiter.run_call(self._peer.start_session)

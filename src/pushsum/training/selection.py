@@ -25,16 +25,16 @@ class TensorSelection:
                 raise InvalidInputError(f"{argument} must be a list of tensor names or patterns, got {patterns!r:.100}")
 
     def is_included(self, name: str) -> bool:
-        return any(_matches_pattern(name, pattern) for pattern in self.include)
+        return any(matches_pattern(name, pattern) for pattern in self.include)
 
     def is_excluded(self, name: str) -> bool:
-        return any(_matches_pattern(name, pattern) for pattern in self.exclude)
+        return any(matches_pattern(name, pattern) for pattern in self.exclude)
 
     def check_patterns(self, names: Collection[str]) -> None:
         """Refuse a pattern that matches none of `names`, because a misspelled `exclude` would share a private layer."""
         for argument, patterns in (("include", self.include), ("exclude", self.exclude)):
             for pattern in patterns:
-                if not any(_matches_pattern(name, pattern) for name in names):
+                if not any(matches_pattern(name, pattern) for name in names):
                     raise InvalidInputError(
                         f"{argument} pattern {pattern!r} matches none of the model's tensors: {format_names(names)}"
                     )
@@ -46,5 +46,5 @@ def format_names(names: Iterable[str]) -> str:
     return str(sorted_names[:_MAX_LISTED_NAME_COUNT]) + (f" and {omitted_count} more" if omitted_count > 0 else "")
 
 
-def _matches_pattern(name: str, pattern: str) -> bool:
+def matches_pattern(name: str, pattern: str) -> bool:
     return f"{name}.".startswith(f"{pattern}.") or fnmatchcase(name, pattern) or fnmatchcase(name, f"{pattern}.*")

@@ -1,8 +1,8 @@
-"""Turns a model's training progress into saved updates, and loads the peer's estimate under it.
+"""Turns a model's training progress into saved steps, and loads the peer's estimate under it.
 
-The model is the peer's estimate, plus half of this trainer's unpublished updates, plus the progress since the last one.
-While the peer cannot mix, progress is deferred: it stays in the model and the checkpoint, and only the mean of its
-intervals is submitted later.
+The model is the peer's estimate, plus half of the one step that may be unpublished, plus the progress since that step.
+While the peer takes no further step, progress is deferred: it stays in the model and the checkpoint, and the mean of
+its intervals is submitted later.
 """
 
 import contextlib
@@ -22,10 +22,10 @@ from pushsum.training.checkpoint import Checkpoint, Deferral, decode_checkpoint,
 from pushsum.training.completion import run_to_completion
 from pushsum.training.divergence import DivergenceGuard
 from pushsum.training.interruption import Waiter
-from pushsum.training.legacy_rebase import LegacyRebaser
 from pushsum.training.local_model import LocalModel
-from pushsum.training.peer_monitor import PeerMonitor, UnpublishedUpdate
+from pushsum.training.peer_monitor import PeerMonitor
 from pushsum.training.peer_session import PeerSession
+from pushsum.training.rounding import compute_total_norm
 from pushsum.training.settings import TrainerSettings
 
 logger = logging.getLogger(__name__)
@@ -34,17 +34,16 @@ UpdateCallback = Callable[[Tensors, Receipt], None]
 
 
 @dataclass(frozen=True, slots=True)
-class _Update:
+class _Step:
     """Kept until the peer answers, because a retry must repeat the same id and the same data."""
 
     delta: Tensors
-    checkpoint: bytes | None
+    checkpoint: bytes
     generation: int
-    base: Estimate | None = None
-    # None unless the update is a step.
-    step_weight: float | None = None
+    base: Estimate | None
+    weight: float | None
     # That of the deferred progress in the step, if any.
-    deferral_id: str | None = None
+    deferral_id: str | None
     update_id: str = field(default_factory=lambda: f"trainer-{secrets.token_hex(8)}")
 
 
@@ -63,7 +62,6 @@ class UpdateSaver:
         checkpoint: Checkpoint,
         build_checkpoint: Callable[[], Checkpoint],
         on_update: UpdateCallback | None,
-        legacy_rebaser: LegacyRebaser | None,
     ) -> None:
         self._peer = peer
         self._session = session
@@ -74,9 +72,6 @@ class UpdateSaver:
         self._counters = counters
         self._build_checkpoint = build_checkpoint
         self._on_update = on_update
-        self._legacy_rebaser = legacy_rebaser
-        if legacy_rebaser:
-            legacy_rebaser.observe_peer(monitor.status, monitor.estimate)
         # That of the estimate from which the model's progress was trained.
         self.generation = monitor.estimate.generation
         self._divergence_guard = DivergenceGuard(settings, checkpoint.recent_steps)
@@ -89,43 +84,41 @@ class UpdateSaver:
             checkpoint = Checkpoint()
         local_model.add_progress(checkpoint.deferred_progress)
         self._loaded_estimate: Estimate | None = monitor.estimate
-        self._unsaved_update: _Update | None = None
-        self._reported_rebase_index = 0
+        self._unsaved_step: _Step | None = None
         self._deferral = checkpoint.deferral
         # The norm of the progress when an interval was last added to `_deferral`.
         self._deferred_norm = self._local_model.measure_progress() if self._deferral else 0.0
         # The intervals that have ended since the interrupt, and are not in `_deferral`.
         self._interrupted_interval_count = 0
-        self.start_interval()
+        self._set_base(self._deferral.base_round_index if self._deferral else monitor.estimate.round_index)
 
     @property
     def is_deferring(self) -> bool:
         return self._deferral is not None
 
     @property
-    def has_unsaved_update(self) -> bool:
-        """Whether the peer has not answered an update, which `refresh_state` then retries."""
-        return self._unsaved_update is not None
+    def has_unsaved_step(self) -> bool:
+        """Whether the peer has not answered a step, which `refresh_state` then retries."""
+        return self._unsaved_step is not None
 
     def start_interval(self) -> None:
-        self._base_round_index = self._monitor.estimate.round_index
+        """Make the estimate the base of the next step, unless that has deferred progress with an older base."""
+        if self._deferral is None:
+            self._set_base(self._monitor.estimate.round_index)
 
     def refresh_state(self) -> None:
-        """Settle an update whose outcome is unknown, then read the peer's state."""
-        if self._unsaved_update:
-            self._save_update(self._unsaved_update)
+        """Settle a step whose outcome is unknown, then read the peer's state."""
+        if self._unsaved_step:
+            self._save_step(self._unsaved_step)
         self._monitor.refresh_state()
-        if self._legacy_rebaser:
-            self._legacy_rebaser.observe_peer(self._monitor.status, self._monitor.estimate)
 
     def follow_peer(self, *, is_resuming: bool = False) -> None:
-        """Act on the state that was last read: settle an absence that has ended, and load a new estimate.
+        """Act on the state that was last read: submit deferred progress if possible, and load a new estimate.
 
         With `is_resuming`, the progress is an earlier run's, so its refusal is logged instead of raised.
         """
         monitor = self._monitor
         self._follow_generation()
-        self._report_rebases()
         if self._deferral and monitor.can_submit:
             self._local_model.check_model()
             self._submit_deferred_step(is_resuming=is_resuming)
@@ -138,7 +131,7 @@ class UpdateSaver:
         if self._monitor.estimate is self._loaded_estimate:
             self._load_estimate(keep_progress=True)
 
-    def save_progress(self, timeout_rounds: float, *, is_last: bool = False) -> bool:
+    def save_progress(self, timeout_rounds: float) -> bool:
         """End an interval. Return False if the progress was discarded as stale or diverged."""
         monitor = self._monitor
         self._local_model.check_model()
@@ -152,27 +145,21 @@ class UpdateSaver:
             raise
         if self._follow_generation():
             return False
-        self._report_rebases()
-        deferral = self._deferral
-        is_whole = deferral is None or (deferral.interval_count == 1 and not deferral.unpublished_norm)
-        is_stopping = is_last or self._waiter.interrupt_event.is_set()
-        if monitor.can_submit or (is_stopping and is_whole and monitor.can_submit_early(is_last=is_last)):
+        if monitor.can_submit:
             return self._submit_step()
-        self.defer_interval()
-        with self._undo_invalid_progress():
-            progress = self._local_model.mark_progress_saved()
-        update = _Update(self._local_model.create_zero_delta(), self._encode_checkpoint(progress), self.generation)
-        is_saved = self._save_update(update)
-        self._counters["deferred_updates"] += is_saved
-        return is_saved
+        self._save_deferred_progress()
+        self._counters["deferred_updates"] += 1
+        return True
 
-    def save_last_progress(self, timeout_rounds: float) -> None:
-        """End the last interval. If the peer's budget allows no update, save the progress as deferred."""
+    def save_last_progress(self) -> None:
+        """End the last interval without waiting. If the peer's budget allows no step, save the progress as deferred."""
         try:
-            self.save_progress(timeout_rounds, is_last=True)
+            self.save_progress(0.0)
         except BudgetError:
-            if self._session.is_supported:
-                self._save_throttled_progress()
+            try:
+                self._save_deferred_progress()
+            except BudgetError as error:
+                logger.warning("the steps since the last update are not saved: %s", error)
 
     def record_interrupted_interval(self) -> None:
         """End an interval without calling the peer. It counts as a deferred one only if the peer cannot mix."""
@@ -185,20 +172,27 @@ class UpdateSaver:
             return
         if self._deferral is None:
             self._deferral_id = secrets.token_hex(8)
-        deferral = self._deferral or Deferral(self._base_round_index, generation=self.generation)
+        deferral = self._deferral or Deferral(0, generation=self.generation)
         previous_norm, self._deferred_norm = self._deferred_norm, self._local_model.measure_progress()
         new_count = max(self._interrupted_interval_count, self._deferred_norm != previous_norm)
         self._interrupted_interval_count = 0
         if self._waiter.interrupt_event.is_set() and monitor.is_mixing_on_time:
             # Only the interrupt has kept this training from being submitted whole.
             new_count = 0
-        # A throttled peer is not cut off: its handover publishes the earlier updates.
-        is_cut_off = not (monitor.is_mixing or monitor.status.is_throttled)
-        self._deferral = replace(
-            deferral,
-            interval_count=max(1, deferral.interval_count + new_count),
-            unpublished_norm=deferral.unpublished_norm or (monitor.measure_unpublished() if is_cut_off else 0.0),
-        )
+        unpublished_norm = deferral.unpublished_norm
+        # A throttled peer is not cut off: its handover publishes the earlier step.
+        if monitor.pending_step and not (unpublished_norm or monitor.is_mixing or monitor.status.is_throttled):
+            unpublished_norm = compute_total_norm(monitor.pending_step.delta)
+        interval_count = max(1, deferral.interval_count + new_count)
+        self._deferral = Deferral(self._get_base_round_index(), interval_count, unpublished_norm, deferral.generation)
+
+    def _set_base(self, round_index: int) -> None:
+        self._base_round_offset = round_index - self._monitor.blocked_round_count
+
+    def _get_base_round_index(self) -> int:
+        """Return the round from which the age of the progress counts."""
+        monitor = self._monitor
+        return min(self._base_round_offset + monitor.blocked_round_count, monitor.estimate.round_index)
 
     def _follow_generation(self) -> bool:
         """Return whether the peer is in a new generation. Its model then replaces the old one and all progress."""
@@ -207,20 +201,19 @@ class UpdateSaver:
         self._load_estimate(keep_progress=False)
         return True
 
-    def _save_throttled_progress(self) -> None:
+    def _save_deferred_progress(self) -> None:
+        """Save the progress in the checkpoint, with that of a step that the peer's budget has refused."""
         self.defer_interval()
         with self._undo_invalid_progress():
             progress = self._local_model.mark_progress_saved()
-        if (update := self._unsaved_update) and update.step_weight is not None:
-            progress = {name: values + update.delta[name] for name, values in progress.items()}
-            if update.base and self._deferral:
-                self._deferral = replace(self._deferral, base_round_index=update.base.round_index)
+        if step := self._unsaved_step:
+            progress = {name: values + step.delta[name] for name, values in progress.items()}
+            if step.base and self._deferral:
+                self._deferral = replace(self._deferral, base_round_index=step.base.round_index)
         has_progress = any(values.any() for values in progress.values())
         checkpoint = self._encode_checkpoint(progress if has_progress else None)
-        try:
+        with _convert_state_error():
             self._session.run_write(partial(self._peer.save_checkpoint, checkpoint))
-        except BudgetError as error:
-            logger.warning("the steps since the last update are not saved: %s", error)
 
     def _submit_deferred_step(self, *, is_resuming: bool) -> None:
         try:
@@ -232,14 +225,14 @@ class UpdateSaver:
             self._counters["diverged_updates"] += 1
 
     def _submit_step(self) -> bool:
-        scale, base_round_index, total_step_count = 1.0, self._base_round_index, self._build_checkpoint().step_count
+        scale, state = 1.0, self._build_checkpoint()
+        total_step_count = state.step_count
         step_count = total_step_count - self._origin_step_count
         if self._deferral and not self._monitor.is_alone:
             self.defer_interval()
             scale = 1 / self._deferral.interval_count
             if self._deferral.unpublished_norm and self._deferred_norm:
                 scale = max(0.0, scale - self._deferral.unpublished_norm / self._deferred_norm)
-            base_round_index = self._deferral.base_round_index
             step_count = min(total_step_count, self._settings.steps_per_update)
         if self._drop_diverged_step(scale, step_count):
             return False
@@ -248,27 +241,27 @@ class UpdateSaver:
         if scale != 1:
             self._counters["scaled_updates"] += 1
         # With no other peer the estimate has not moved, so the base is never outdated.
-        base = None if self._monitor.is_alone else Estimate({}, base_round_index, is_current=True)
+        base = None if self._monitor.is_alone else Estimate({}, self._get_base_round_index(), is_current=True)
         with self._undo_invalid_progress():
             delta = self._local_model.compute_step(scale)
             deferral_id = self._deferral_id if self._deferral else None
-            update = _Update(delta, checkpoint, self.generation, base, self._build_checkpoint().weight, deferral_id)
-            run_to_completion(lambda: self._take_step(update))
-            return self._save_update(update)
+            step = _Step(delta, checkpoint, self.generation, base, state.weight, deferral_id)
+            run_to_completion(lambda: self._take_step(step))
+            return self._save_step(step)
 
-    def _take_step(self, update: _Update) -> None:
-        """Move the progress from the model to `update`. It must never be in both, or in neither."""
+    def _take_step(self, step: _Step) -> None:
+        """Move the progress from the model to `step`. It must never be in both, or in neither."""
         self._local_model.clear_progress()
-        self._unsaved_update = update
+        self._unsaved_step = step
         self._deferral = self._loaded_estimate = None
-        self._base_round_index = self._monitor.estimate.round_index
+        self.start_interval()
 
     def _drop_diverged_step(self, scale: float, step_count: int) -> bool:
         """Return whether `scale` times the progress is over the limit, and if so reset the model and its optimizer."""
         norm, model_norm = self._local_model.measure_parameter_norms()
         norm *= scale
         if not math.isfinite(norm):
-            # `take_step` raises an error that names the tensor.
+            # `compute_step` raises an error that names the tensor.
             return False
         if norm <= (limit := self._divergence_guard.compute_limit(model_norm, step_count)):
             self._divergence_guard.record_step(norm, model_norm, step_count)
@@ -311,31 +304,27 @@ class UpdateSaver:
             checkpoint = replace(checkpoint, deferral=self._deferral, deferred_progress=deferred_progress)
         return encode_checkpoint(checkpoint)
 
-    def _save_update(self, update: _Update) -> bool:
-        """Return False if the peer refused `update` as stale. After other errors it is kept for a retry."""
-        self._unsaved_update = update
+    def _save_step(self, step: _Step) -> bool:
+        """Return False if the peer refused `step` as stale. After other errors it is kept for a retry."""
+        submit_step = partial(
+            self._peer.submit_update,
+            step.delta,
+            update_id=step.update_id,
+            base=step.base,
+            as_step=True,
+            compress=self._settings.compress_steps,
+            checkpoint=step.checkpoint,
+            step_weight=step.weight,
+            generation=step.generation,
+        )
         try:
-            receipt = self._session.run_write(
-                partial(
-                    self._peer.submit_update,
-                    update.delta,
-                    update_id=update.update_id,
-                    base=update.base,
-                    as_step=update.step_weight is not None,
-                    checkpoint=update.checkpoint,
-                    step_weight=update.step_weight,
-                    generation=update.generation,
-                ),
-                partial(self._check_deferral, update),
-            )
+            with _convert_state_error():
+                receipt = self._session.run_write(submit_step, partial(self._check_deferral, step))
         except BudgetError:
             self._monitor.refresh_state()
             raise
-        except PeerStateError as error:
-            # Another caller is suspending the peer, which then either stops or resumes.
-            raise PeerUnavailableError(str(error)) from error
         except (InvalidInputError, StaleUpdateError) as error:
-            self._unsaved_update = None
+            self._unsaved_step = None
             if isinstance(error, InvalidInputError):
                 raise
             # With a budget, this is the usual end of an interval that a dormant period has interrupted.
@@ -344,57 +333,41 @@ class UpdateSaver:
             self._counters["stale_updates"] += 1
             self._load_estimate(keep_progress=False)
             return False
-        self._unsaved_update = None
-        if update.step_weight is not None and receipt.generation == self._monitor.estimate.generation:
-            self._monitor.unpublished.append(UnpublishedUpdate(update.delta, receipt, self._waiter.read_clock()))
-        self._report_update(update.delta, receipt)
+        self._monitor.record_step(step.delta, receipt)
+        self._unsaved_step = None
+        self._counters["updates"] += 1
+        if self._on_update:
+            self._on_update(step.delta, receipt)
         return True
 
-    def _check_deferral(self, update: _Update) -> None:
-        """Raise StaleUpdateError if another trainer has already submitted the deferred progress in `update`."""
-        if update.deferral_id:
+    def _check_deferral(self, step: _Step) -> None:
+        """Raise StaleUpdateError if another trainer has already submitted the deferred progress in `step`."""
+        if step.deferral_id:
             saved = decode_checkpoint(self._waiter.run_call(self._peer.get_checkpoint))
-            if saved.deferral_id == update.deferral_id and saved.deferral is None:
+            if saved.deferral_id == step.deferral_id and saved.deferral is None:
                 raise StaleUpdateError("another trainer on this peer has already submitted the deferred progress")
 
     def _load_estimate(self, *, keep_progress: bool) -> None:
-        offset: Tensors = {}
-        for update in self._monitor.unpublished:
-            offset = {name: each + offset.get(name, 0) for name, each in update.delta.items()}
+        step = self._monitor.pending_step
+        offset = step.delta if step and self._monitor.has_unpublished_step else None
         self._local_model.load_estimate(self._monitor.estimate.tensors, keep_progress=keep_progress, offset=offset)
         self._loaded_estimate = self._monitor.estimate
         if not keep_progress:
             self._interrupted_interval_count = 0
             self._deferral, self._origin_step_count = None, self._build_checkpoint().step_count
+            self.start_interval()
         if self._loaded_estimate.generation != self.generation:
             self.generation = self._loaded_estimate.generation
             logger.info("loaded generation %d, and discarded the local progress", self.generation)
             self._reset_generation_state()
-            self.start_interval()
 
-    def _report_rebases(self) -> None:
-        """Count the updates that the peer has saved for rebases, pass them to `on_update`, and acknowledge them."""
-        peer, run_call = self._peer, self._waiter.run_call
-        while self._monitor.status.unacknowledged_rebase_count and (rebase := run_call(peer.get_rebase)):
-            if (index := rebase.receipt.update_index) != self._reported_rebase_index:
-                self._reported_rebase_index = index
-                self._counters["rebases"] += not rebase.is_correction
-                self._report_update(rebase.delta, rebase.receipt)
-            run_call(partial(peer.configure_rebase, is_enabled=self._settings.rebase, acknowledged_index=index))
-        if self._legacy_rebaser:
-            self._save_legacy_rebase(self._legacy_rebaser)
 
-    def _save_legacy_rebase(self, rebaser: LegacyRebaser) -> None:
-        monitor, steps = self._monitor, self._divergence_guard.recent_steps
-        unpublished_norm = max(steps[-1].norm if steps else 0, self._deferral.unpublished_norm if self._deferral else 0)
-        if (delta := rebaser.take_delta(monitor.status, monitor.estimate, unpublished_norm)) is None:
-            return
-        try:
-            self._counters["rebases"] += self._save_update(_Update(delta, None, self.generation))
-        except InvalidInputError as error:
-            logger.warning("skipped the rebase, which the peer's process of release 0.3 has refused: %s", error)
-
-    def _report_update(self, delta: Tensors, receipt: Receipt) -> None:
-        self._counters["updates"] += 1
-        if self._on_update:
-            self._on_update(delta, receipt)
+@contextlib.contextmanager
+def _convert_state_error() -> Iterator[None]:
+    """Raise PeerUnavailableError if another caller is suspending the peer, which then either stops or resumes."""
+    try:
+        yield
+    except BudgetError:
+        raise
+    except PeerStateError as error:
+        raise PeerUnavailableError(str(error)) from error

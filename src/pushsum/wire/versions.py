@@ -3,37 +3,14 @@
 docs/wire-format.md#compatibility says which change needs a feature, and which a new version.
 """
 
-import enum
-
 from pushsum.errors import ProtocolError
 
-PROTOCOL_VERSION = 3
-
-
-class Feature(enum.IntFlag):
-    """A part of the protocol that is used on a connection only if both ends have it. A bit is never reused."""
-
-    # Shares of fleet metrics. A receiver that ignored them would lose their mass.
-    FLEET_METRICS = 1
-    # `MetricHandover`, for the same reason.
-    METRIC_HANDOVER = 2
-    # `NewerEstimateRequest` is answered, so a coordinator can make a join wait for the reply.
-    NEWER_ESTIMATE = 4
-    # 8 was the recovery of release 0.4, in which each neighbor reverted its own flows.
-    # `DistanceReport`. The training of a peer without it counts in no distance.
-    TRAINING_DISTANCE = 16
-    # `MassShare.provisional_account`. A receiver that ignored it could divide the mass by too little weight.
-    PROVISIONAL_HANDOVER = 32
-    # Recovery of a lost owner's sums, which counts mass twice unless every neighbor takes part.
-    SUM_RECOVERY = 64
-    # `Liability.is_partial`. A receiver without it would take the later restarts of that peer for a fork.
-    # It was added together with `PROVISIONAL_HANDOVER`, and shares its bit.
-    PARTIAL_LIABILITY = PROVISIONAL_HANDOVER
-
-
-SUPPORTED_FEATURES = Feature(sum(Feature))
+PROTOCOL_VERSION = 4
+# A feature is a part of the protocol that a connection uses only if both ends have it. Each has one bit of these masks,
+# which is never reused. This version has none yet.
+SUPPORTED_FEATURES = 0
 # Add a feature here to delete the code for peers that lack it. Only those peers become incompatible.
-REQUIRED_FEATURES = Feature(0)
+REQUIRED_FEATURES = 0
 
 
 class IncompatibleProtocolError(ProtocolError):
@@ -51,14 +28,14 @@ def check_version(remote_version: int) -> None:
         raise IncompatibleProtocolError(remote_version, reason)
 
 
-def negotiate_features(remote_features: int, remote_required_features: int) -> Feature:
+def negotiate_features(remote_features: int, remote_required_features: int) -> int:
     """Return the features of both ends, or raise IncompatibleProtocolError if one lacks what the other requires."""
-    common_features = remote_features & SUPPORTED_FEATURES.value
+    common_features = remote_features & SUPPORTED_FEATURES
     for required_features, requirer, other in (
         (remote_required_features, "the remote peer", "this peer"),
-        (REQUIRED_FEATURES.value, "this peer", "the remote peer"),
+        (REQUIRED_FEATURES, "this peer", "the remote peer"),
     ):
         if missing_features := required_features & ~common_features:
             reason = f"{requirer} requires the protocol features {missing_features:#x}, which {other} lacks"
             raise IncompatibleProtocolError(PROTOCOL_VERSION, reason)
-    return Feature(common_features)
+    return common_features

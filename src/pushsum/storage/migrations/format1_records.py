@@ -4,21 +4,21 @@ from dataclasses import dataclass, replace
 from functools import reduce
 from operator import or_
 from types import GenericAlias
+from typing import Any
 
 import numpy as np
 
 from pushsum.base.arrays import Array, Buffer, Float64Array
-from pushsum.codec import grid, lattice
+from pushsum.base.contacts import Contact
+from pushsum.base.weights import to_float
 from pushsum.codec.integers import decode_integers
 from pushsum.codec.packing import Reader
-from pushsum.ledger.ledger import PeerObservation, ResumedMass
-from pushsum.ledger.lineage import SHARE_INCREMENT, UPDATE_INCREMENT
-from pushsum.ledger.shares import Contact
-from pushsum.ledger.weights import to_float
 from pushsum.results import Receipt
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.storage.migrations import format1_state as format1
 from pushsum.storage.migrations.format1_state import Mass, ShareId, State
+from pushsum.storage.migrations.format2.state import PeerObservation
+from pushsum.storage.migrations.lattice import decoder, grid
 from pushsum.tensors.arithmetic import round_to_float32
 from pushsum.tensors.sparse import SparseVector
 from pushsum.tensors.stripes import clip_segments
@@ -67,14 +67,14 @@ class StripeContent:
 
 class Record:
     def apply_to(self, state: State) -> None:
-        raise NotImplementedError
+        """Change nothing. A subclass overrides this if a migration uses what its record changes."""
 
 
 @dataclass
 class Started(Record):
     incarnation: int
     started_at: int
-    resumed: ResumedMass | None
+    resumed: Any
 
     def apply_to(self, state: State) -> None:
         chain = state.ledger.chain
@@ -96,8 +96,7 @@ class Thawed(Record):
 
 @dataclass
 class SequenceAdvanced(Record):
-    def apply_to(self, state: State) -> None:
-        state.ledger.chain[-1].sequence += SHARE_INCREMENT
+    pass
 
 
 @dataclass
@@ -126,7 +125,6 @@ class UpdateSaved(Record):
         if self.checkpoint is not None:
             state.checkpoint = self.checkpoint
         state.ledger.chain[-1].is_used = True
-        state.ledger.chain[-1].sequence += UPDATE_INCREMENT
         state.mass_version += 1
 
 
@@ -160,7 +158,7 @@ class ShareReserved(Record):
             values = values + pending * (1 / to_float(self.weight))
         if isinstance(plan, Float32Plan):
             return Mass(round_to_float32(values), to_float(self.weight))
-        return Mass(lattice.quantize(values, state.schema.bounds, plan.steps, plan.seed).points, to_float(self.weight))
+        return Mass(decoder.quantize(values, state.schema.bounds, plan.steps, plan.seed), to_float(self.weight))
 
 
 @dataclass
@@ -177,7 +175,6 @@ class ShareCommitted(Record):
             state.holding.weight, state.holding.pending = 0, None
         else:
             state.holding.add_mass(replace(mass, scale=-mass.scale), -share.weight, self.keeps_estimate)
-        state.ledger.add_to_account(self.share_id[0], share.receiver.incarnation, share.weight, 0)
 
 
 @dataclass
@@ -201,7 +198,7 @@ class ShareReceived(Record):
         share_id, content = (self.sender.incarnation, self.number), self.content
         share = format1.IncomingShare(self.sender, state.ledger.chain[-1].incarnation, self.weight)
         if isinstance(content, LatticeContent):
-            decoding = lattice.decode_points(content.data, state.holding.estimate, state.schema.bounds)
+            decoding = decoder.decode_points(content.data, state.holding.estimate, state.schema.bounds)
             state.partial[share_id] = share, decoding
             _stage_if_decoded(state, share_id)
         else:
@@ -214,7 +211,7 @@ class ShareRefined(Record):
     data: Buffer
 
     def apply_to(self, state: State) -> None:
-        lattice.apply_refinement(state.partial[self.share_id][1], self.data, state.schema.bounds)
+        decoder.apply_refinement(state.partial[self.share_id][1], self.data, state.schema.bounds)
         _stage_if_decoded(state, self.share_id)
 
 
@@ -222,7 +219,7 @@ class ShareRefined(Record):
 class ShareCredited(Record):
     share_id: ShareId
     mode: str
-    late_credit: ResumedMass | None
+    late_credit: Any
 
     def apply_to(self, state: State) -> None:
         share = state.incoming[self.share_id]
@@ -236,9 +233,6 @@ class ShareCredited(Record):
             state.holding.replace_estimate(mass, share.weight)
         else:
             state.holding.add_mass(mass, share.weight, self.mode == "defer")
-        state.ledger.add_to_account(share.receiver_incarnation, self.share_id[0], 0, share.weight)
-        if self.late_credit is not None:
-            state.ledger.chain[-1].late_credits.append(self.late_credit)
 
 
 @dataclass
@@ -252,11 +246,10 @@ class ShareClosed(Record):
 
 @dataclass
 class ShareMadeDormant(Record):
+    """The share was settled with what may be a clone, so it migrates as an open one."""
+
     share_id: ShareId
     swarm_time: float
-
-    def apply_to(self, state: State) -> None:
-        """Leave `state` unchanged. The share was settled with what may be a clone, so it migrates as an open one."""
 
 
 @dataclass
@@ -279,22 +272,14 @@ class RolledBack(Record):
     fork_depth: int
     owed_mass: Float64Array
     owed_weight: int
-    write_off: ResumedMass | None
+    write_off: Any
 
     def apply_to(self, state: State) -> None:
         ledger = state.ledger
-        ledger.retire_accounts(self.fork_depth)
-        if ledger.joined_weight:
-            ledger.joins[ledger.chain[0].incarnation] = ledger.joined_weight
+        ledger.former_peer_id = ledger.former_peer_id or ledger.chain[0].incarnation
         del ledger.chain[: self.fork_depth]
-        for entry in ledger.chain:
-            entry.late_credits = [
-                replace(each, source_depth=max(0, each.source_depth - self.fork_depth)) for each in entry.late_credits
-            ]
-        if self.write_off is not None:
-            ledger.chain[-1].late_credits.append(self.write_off)
-            ledger.chain[-1].is_used = True
-        ledger.joined_weight = ledger.retired_count = ledger.retired_outflow = 0
+        ledger.chain[-1].is_used |= self.write_off is not None
+        ledger.joined_weight = 0
         ledger.rollback_count += 1
         state.held.insert(0, format1.HeldMass(-self.owed_mass, -self.owed_weight))
         owned = {entry.incarnation for entry in ledger.chain}
@@ -314,24 +299,15 @@ class PeerSighted(Record):
 class JoinsDeposited(Record):
     joins: dict[int, int]
 
-    def apply_to(self, state: State) -> None:
-        state.ledger.joins.update(self.joins)
-
 
 @dataclass
 class JoinCopied(Record):
     holder_peer_id: int
 
-    def apply_to(self, state: State) -> None:
-        state.ledger.join_holders.append(self.holder_peer_id)
-
 
 @dataclass
 class AccountsRetired(Record):
     incarnation_count: int
-
-    def apply_to(self, state: State) -> None:
-        state.ledger.retire_accounts(self.incarnation_count)
 
 
 @dataclass
@@ -364,7 +340,6 @@ def _stage_if_decoded(state: State, share_id: ShareId) -> None:
 
 def _stage_share(state: State, share_id: ShareId, share: format1.IncomingShare, mass: Mass) -> None:
     share.mass, state.incoming[share_id] = mass, share
-    state.ledger.chain[-1].sequence += SHARE_INCREMENT
 
 
 def _settle_share(state: State, share: format1.OutgoingShare | format1.IncomingShare) -> Mass:
@@ -372,6 +347,5 @@ def _settle_share(state: State, share: format1.OutgoingShare | format1.IncomingS
     mass, share.mass = share.mass, None
     if mass is None:
         raise DecodeError("a record settles a share that is already settled")
-    state.ledger.chain[-1].sequence += SHARE_INCREMENT
     state.mass_version += 1
     return mass

@@ -1,20 +1,20 @@
-"""The snapshot of disk format 1. Field order is the format; current classes are reused where their fields match.
+"""The snapshot of disk format 1. Field order is the format; a field of type `Any` is read and not used.
 
 Coded shares in the log are decoded against the estimate, so its arithmetic must stay bit-exact with pushsum 0.1.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 import numpy as np
 
 from pushsum.base.arrays import Array, Float32Array, Float64Array
-from pushsum.codec.lattice import Decoding
-from pushsum.ledger.ledger import Account, PeerObservation, ResumedMass
-from pushsum.ledger.receipts import Receipts
-from pushsum.ledger.shares import Contact
-from pushsum.ledger.weights import to_float
+from pushsum.base.contacts import Contact
+from pushsum.base.receipts import Receipts
+from pushsum.base.weights import to_float
 from pushsum.serialization import Serializer
+from pushsum.storage.migrations.format2.state import PeerObservation
+from pushsum.storage.migrations.lattice.decoder import Decoding
 from pushsum.tensors.arithmetic import add_scaled
 from pushsum.tensors.schema import TensorSchema
 
@@ -109,38 +109,25 @@ class IncomingShare:
 class Incarnation:
     incarnation: int
     started_at: int
-    # Here, a blob is one float64 vector, and no blob means no mass.
-    resumed: ResumedMass | None
-    sequence: int
+    resumed: Any
+    sequence: Any
     is_used: bool
-    late_credits: list[ResumedMass]
+    late_credits: Any
 
 
 @dataclass
 class Ledger:
     joined_weight: int
     chain: list[Incarnation]
-    # Here, the third field of an account is a share number, which the conversion discards.
-    accounts: dict[tuple[int, int], Account]
-    retired_count: int
-    retired_outflow: int
+    accounts: Any
+    retired_count: Any
+    retired_outflow: Any
     observations: dict[int, PeerObservation]
-    joins: dict[int, int]
-    join_holders: list[int]
+    joins: Any
+    join_holders: Any
     rollback_count: int
-
-    def add_to_account(self, own_incarnation: int, other_incarnation: int, debit: int, credit: int) -> None:
-        if any(entry.incarnation == own_incarnation for entry in self.chain[: self.retired_count]):
-            self.retired_outflow += debit - credit
-        else:
-            account = self.accounts.setdefault((own_incarnation, other_incarnation), Account())
-            account.debited += debit
-            account.credited += credit
-
-    def retire_accounts(self, incarnation_count: int) -> None:
-        accounts, self.accounts, self.retired_count = self.accounts, {}, incarnation_count
-        for key, account in accounts.items():
-            self.add_to_account(*key, account.debited, account.credited)
+    # The peer id before the first rollback, if that is in the log.
+    former_peer_id: int | None = field(default=None, metadata={"is_serialized": False})
 
 
 @dataclass

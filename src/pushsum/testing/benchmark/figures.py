@@ -61,8 +61,9 @@ class RunRecords:
         rates = self._compute_rates(samples_by_peer)
         counters = {
             "peer_rounds": "rounds_completed",
+            "published_updates": "updates_published",
             "exchanges": "shares_sent",
-            "broken_exchanges": "exchanges_broken",
+            "failed_calls": "calls_failed",
             "syncs": "syncs",
             "disk_bytes": "disk_bytes_written",
         }
@@ -99,17 +100,17 @@ class RunRecords:
         return self.result.convergence | {
             "outage_rounds": outage_s / self._period_s,
             "recovery_s": max(record.duration_s for record in returns),
-            "broken_exchanges": self.result.counters.get("exchanges_broken", 0),
+            "failed_calls": self.result.counters.get("calls_failed", 0),
         }
 
     def summarize_publish_gaps(self) -> Figures:
-        """Return each healthy fast peer's longest wait for a completed round during the outage: 1 if it missed none."""
+        """Return each healthy fast peer's longest time without a publish of an own update during the outage."""
         stops, returns = self._list_outage_actions()
         start_s, end_s = stops[0].time_s, min(record.time_s - record.duration_s for record in returns)
         gaps = []
         for index, options in enumerate(assign_device_options(self._scenario, self._scenario.peer_count)):
             if "slowdown" not in options and all(index not in record.states for record in stops):
-                times_s = [sample.time_s for sample in self._samples[index] if sample.counters.get("rounds_completed")]
+                times_s = [sample.time_s for sample in self._samples[index] if sample.counters.get("updates_published")]
                 times_s = [start_s, *(time_s for time_s in times_s if start_s < time_s < end_s), end_s]
                 gaps.append(max(np.diff(times_s)) / self._period_s)
         return {
@@ -176,7 +177,7 @@ class RunRecords:
         }
 
     def _summarize_latencies(self, start_round: float, end_round: float) -> Figures:
-        """Return percentiles of the clients' calls, and medians of the percentiles that peers report for exchanges."""
+        """Return percentiles of the clients' calls."""
         latencies_s = defaultdict(list)
         for sample in itertools.chain.from_iterable(self._select_samples(start_round, end_round)):
             for name, latency_s in sample.latencies_s.items():
@@ -186,7 +187,6 @@ class RunRecords:
                 latencies_s["submit_update"].append(record.latency_s)
         figures = {}
         for rank in (50, 99):
-            figures[f"exchange_p{rank}_ms"] = 1e3 * _compute_percentile(latencies_s[f"exchange_p{rank}"], 50)
             for method in ("submit_update", "get_estimate"):
                 figures[f"client_{method}_p{rank}_ms"] = 1e3 * _compute_percentile(latencies_s[method], rank)
         return figures

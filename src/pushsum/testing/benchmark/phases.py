@@ -12,7 +12,7 @@ _FAULT_FRACTION = 0.1
 # Rounds of updates before a fault, and the length of that fault.
 _RAMP_UP_ROUNDS = 4
 _OUTAGE_ROUNDS = 8
-# Rounds for a swarm to go from the error threshold to agreement, after which no payload moves.
+# Rounds for a swarm to go from the error threshold to the state in which no payload moves.
 _SETTLING_ROUNDS = 20
 # Errors then have a standard deviation of 2%.
 _PRECISE_PROJECTION_SIZE = 1024

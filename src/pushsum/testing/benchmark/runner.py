@@ -24,7 +24,7 @@ class RunResult:
     seed: int
     # By phase, then by name.
     figures: dict[str, Figures]
-    # The checks against receipts and the ledger that failed. The figures count only if this is empty.
+    # The checks against receipts that failed. The figures count only if this is empty.
     failures: list[str]
 
 
@@ -78,6 +78,7 @@ def _summarize_values(values: list[float]) -> dict[str, float]:
 
 def _list_failures(check_result: CheckResult) -> list[str]:
     failures = list(check_result.violations)
+    # Every stopped peer has returned, so only a destroyed disk can have lost a join or an update.
     if not check_result.departed_weight and not check_result.error_against_receipts <= ERROR_THRESHOLD:
         failures.append(f"the error against the receipts is {check_result.error_against_receipts:.3g}")
     if check_result.name.startswith("suspend") and (count := check_result.counters.get("handovers_timed_out")):

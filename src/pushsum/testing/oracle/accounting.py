@@ -1,9 +1,11 @@
 """The checker's own bookkeeping: what receipts say exists, against what disks hold.
 
-It imports none of the peer's code, so that a mistake in the peer's ledger cannot cancel itself here.
+The target is the receipts' mass over all joined weight, whether the peers are running, stopped or gone. Only entries
+that exist solely on other disks than the running ones are left out of it. This module imports none of the peer's code.
 """
 
-from collections.abc import Collection, Iterable, Sequence
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from fractions import Fraction
 
@@ -12,122 +14,130 @@ import numpy as np
 from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.results import Receipt
 from pushsum.testing.oracle import history
-from pushsum.testing.oracle.history import Amount, Channels, Disk, Model
+from pushsum.testing.oracle.contents import Contents, LabelSet
+from pushsum.testing.oracle.history import Disk
+from pushsum.testing.oracle.models import Model, Vector
 from pushsum.testing.oracle.projection import compute_norms
+from pushsum.testing.scenarios.definition import Scenario
 
-UNITS_PER_WEIGHT = history.UNITS_PER_WEIGHT
-MASS_TOLERANCE = 1e-12
-
-
-class DiskTotals(Channels):
-    """The sum of some disks, and their open shares."""
-
-    holdings: Amount
-
-    def __add__(self, other: "DiskTotals") -> "DiskTotals":
-        return DiskTotals(holdings=self.holdings + other.holdings, **dict(_merge_channels([self, other])))
-
-    def compute_total(self) -> Amount:
-        """Return the holdings, with the shares that are in flight from one of these disks to the same or another."""
-        channels: Channels = self
-        opened_ids: set[str] = set()
-        # Handover records in flight hold outboxes and inboxes, which decide what else is in flight.
-        while records_share_ids := _select_in_flight(channels, channels.handovers.keys() - opened_ids):
-            opened_ids.update(records_share_ids)
-            channels = _merge_channels([channels, *(channels.handovers[share_id] for share_id in records_share_ids)])
-        share_ids = _select_in_flight(channels, channels.committed)
-        return sum((channels.committed[share_id] for share_id in share_ids), self.holdings)
+UNITS_PER_WEIGHT = 2**64
+_MASS_TOLERANCE = 1e-12
+# Pairs exchange fractions of entries at the precision of float32, and keep no remainder of that rounding.
+_PAIRS_MASS_TOLERANCE = 1e-6
 
 
-def _merge_channels(parts: Iterable[Channels]) -> Channels:
-    merged = Channels()
-    for part in parts:
-        merged.committed.update(part.committed)
-        merged.handovers.update(part.handovers)
-        merged.refund_ids.update(part.refund_ids)
-        for channel_id, number in part.cursors.items():
-            merged.cursors[channel_id] = max(number, merged.cursors.get(channel_id, 0))
-    return merged
+class Amount(Model):
+    """Projected mass, relative to the model of `generation`, and weight in units of 2**-64."""
 
+    mass: Vector
+    weight_units: int
+    generation: int = 0
+    # None in generation 0, whose model is zero.
+    model: Vector | None = None
 
-def _select_in_flight(channels: Channels, share_ids: Iterable[str]) -> list[str]:
-    """Return the shares that an inbox of `channels` has yet to credit."""
-    receivers = {channel_id.partition(":")[2] for channel_id in channels.cursors}
+    def __add__(self, other: "Amount") -> "Amount":
+        """Add both weights, and the masses of the later generation."""
+        earlier, later = sorted((self, other), key=lambda each: each.generation)
+        mass = earlier.mass + later.mass if earlier.generation == later.generation else later.mass
+        return later.model_copy(update={"mass": mass, "weight_units": self.weight_units + other.weight_units})
 
-    def is_due(share_id: str) -> bool:
-        return share_id.split(":")[1] in receivers and not _is_credited(channels, share_id)
-
-    return sorted(each for each in share_ids if is_due(each) and is_due(channels.refund_ids.get(each, each)))
-
-
-def _is_credited(channels: Channels, share_id: str) -> bool:
-    channel_id, _, number = share_id.rpartition(":")
-    return int(number) <= channels.cursors.get(channel_id, 0)
-
-
-def _has_delivered_since(original: Disk, backup: Disk) -> bool:
-    """Return whether another peer has acknowledged a share that `original` committed after `backup` was taken."""
-    return any(
-        f"{channel_id}:{number}" not in original.committed
-        for channel_id, count in original.commit_counts.items()
-        if (number := backup.commit_counts.get(channel_id, 0) + 1) <= count
-    )
+    def compute_average(self, weights: Float64Array | None = None) -> Float64Array:
+        """Return the model plus mass over weight, or over `weights`, which has a weight for each value."""
+        divisors = self.weight_units / UNITS_PER_WEIGHT if weights is None else weights
+        average = self.mass / np.where(divisors, divisors, np.inf)
+        return np.asarray(average if self.model is None else average + self.model)
 
 
 class Balance(Model):
     """Both sides of the conservation equation. Balances of several machines add up."""
 
     contributed: Amount
-    live: DiskTotals
-    lost: DiskTotals
+    surviving: Contents
+    lost: Contents
+    # Weight units by join id: of the surviving disks that have not left, and of all other disks.
+    live_joins: dict[int, int]
+    absent_joins: dict[int, int]
+    # Whether a backup or a clone has started.
+    has_copies: bool
 
     def __add__(self, other: "Balance") -> "Balance":
         return Balance(
-            contributed=self.contributed + other.contributed, live=self.live + other.live, lost=self.lost + other.lost
+            contributed=self.contributed + other.contributed,
+            surviving=self.surviving + other.surviving,
+            lost=self.lost + other.lost,
+            live_joins=self.live_joins | other.live_joins,
+            absent_joins=self.absent_joins | other.absent_joins,
+            has_copies=self.has_copies or other.has_copies,
         )
+
+    def compute_target(self, group: Contents, stripe_bounds: Bounds) -> Float64Array:
+        """Return the receipts' average, without the entries that none of the disks of `group` has."""
+        mass, everything = self.contributed.mass.copy(), self.surviving + self.lost
+        weights = np.full(len(mass), self.contributed.weight_units / UNITS_PER_WEIGHT)
+        if group.generation == everything.generation == self.contributed.generation:
+            for index, (held, total) in enumerate(
+                zip(group.compute_totals(), everything.compute_totals(), strict=True)
+            ):
+                if held.labels.list_missing(total.labels):
+                    values = slice(*stripe_bounds[index : index + 2])
+                    mass[values] -= total.mass - held.mass
+                    weights[values] -= (total.weight_units - held.weight_units) / UNITS_PER_WEIGHT
+        return self.contributed.model_copy(update={"mass": mass}).compute_average(weights)
+
+    def list_lost_final_entries(self) -> list[str]:
+        """Describe the entries that only lost disks had, although no lost author kept them as not final."""
+        if self.lost.generation != self.surviving.generation:
+            return []
+        descriptions = []
+        for index, (lost, total) in enumerate(zip(self.lost.stripes, self.surviving.compute_totals(), strict=True)):
+            total.labels.add_ranges(each for entry in lost.entries for each in entry.list_ranges())
+            final_labels = LabelSet(each for account in lost.accounts.values() for each in account.final.list_ranges())
+            author_ids = {each.author_id for each in total.labels.list_missing(final_labels)}
+            descriptions += [
+                f"stripe {index} lost final entries of author {author_id:016x} with a destroyed disk"
+                for author_id in sorted(author_ids - lost.unreplicated_author_ids)
+            ]
+        return descriptions
 
 
 @dataclass(frozen=True, slots=True)
 class Reconciliation:
-    live: Amount
-    # What was on the lost disks, plus the shares in flight to or from them.
-    departed: Amount
-    excess_weight_units: int
-    # Relative to the contributed mass, for the worst tensor.
+    live_weight_units: int
+    departed_weight_units: int
+    # The largest difference from the joined weight: of live plus departed weight, or of the entries of any stripe.
+    weight_error_units: int
+    # Relative to the contributed mass, for the worst tensor. Training steps have no mass, so it is 0 if there are any.
     mass_drift: float
-
-    def list_violations(self) -> list[str]:
-        violations = []
-        if self.excess_weight_units:
-            excess = self.excess_weight_units / UNITS_PER_WEIGHT
-            violations.append(f"the disks' weight differs from the joined weight by {excess:+g}")
-        if self.departed.weight_units < 0:
-            violations.append(f"the departed weight is negative: {self.departed.weight_units / UNITS_PER_WEIGHT:g}")
-        if not self.mass_drift <= MASS_TOLERANCE:
-            violations.append(f"the disks' mass differs from the receipts by {self.mass_drift:.3g} of its magnitude")
-        return violations
+    # Each is a promise and a description.
+    violations: list[tuple[str, str]]
 
 
-def reconcile_balance(balance: Balance, bounds: Bounds) -> Reconciliation:
-    """Compare the disks with the receipts."""
-    live, total = balance.live.compute_total(), (balance.live + balance.lost).compute_total()
-    excess = total - balance.contributed
-    drifts = divide_norms(compute_norms(excess.mass, bounds), balance.contributed.mass, bounds)
-    return Reconciliation(live, total - live, excess.weight_units, float(drifts.max()))
+def reconcile_balance(balance: Balance, scenario: Scenario, bounds: Bounds) -> Reconciliation:
+    """Compare the disks, lost ones included, with the receipts."""
+    contributed, everything = balance.contributed, balance.surviving + balance.lost
+    totals, live_units = everything.compute_totals(), sum(balance.live_joins.values())
+    departed_units = sum(units for join_id, units in balance.absent_joins.items() if join_id not in balance.live_joins)
+    totals_units = [live_units + departed_units, *(total.weight_units for total in totals)]
+    excess_units = max((units - contributed.weight_units for units in totals_units), key=abs)
+    violations = [("exactly_once", text) for text in balance.list_lost_final_entries()]
+    if excess_units:
+        excess = excess_units / UNITS_PER_WEIGHT
+        violations.append(("conservation", f"the disks' weight differs from the joined weight by {excess:+g}"))
+    drift = 0.0
+    if everything.generation == contributed.generation and not scenario.is_training:
+        excess_mass = np.concatenate([total.mass for total in totals]) - contributed.mass
+        reference = contributed.compute_average() * (contributed.weight_units / UNITS_PER_WEIGHT)
+        drift = float(divide_norms(compute_norms(excess_mass, bounds), reference, bounds).max())
+    tolerance = _PAIRS_MASS_TOLERANCE if scenario.settings.mixing == "pairs" else _MASS_TOLERANCE
+    # Both copies of a disk keep its rounding remainder.
+    if not drift <= (scenario.checks.target_error if balance.has_copies else tolerance):
+        text = f"the disks' mass differs from the receipts by {drift:.3g} of its magnitude"
+        violations.append(("conservation", text))
+    return Reconciliation(live_units, departed_units, abs(excess_units), drift, violations)
 
 
 def create_zero_amount(bounds: Bounds) -> Amount:
     return Amount(mass=np.zeros(bounds[-1]), weight_units=0)
-
-
-def sum_disks(disks: Collection[Disk], bounds: Bounds) -> DiskTotals:
-    holdings = sum((disk.holdings for disk in disks), create_zero_amount(bounds))
-    return DiskTotals(holdings=holdings, **dict(_merge_channels(disks)))
-
-
-def compute_average(amount: Amount) -> Float64Array:
-    """Return mass over weight, or zeros if there is no weight."""
-    return amount.mass * (UNITS_PER_WEIGHT / amount.weight_units if amount.weight_units else 0.0)
 
 
 def compute_worst_distances(estimates: Iterable[Float64Array], reference: Float64Array, bounds: Bounds) -> Float64Array:
@@ -142,16 +152,9 @@ def divide_norms(norms: Float64Array, reference: Float64Array, bounds: Bounds) -
     return norms / np.where(magnitudes > 0, magnitudes, 1.0)
 
 
-@dataclass(slots=True)
-class _Copy:
-    """A backup or clone whose mass exists twice until one of `peers` rolls back."""
-
-    disk: Disk
-    peers: set[int]
-    # Nobody has to object once either disk is lost, or if the overwritten disk had delivered nothing since the backup.
-    must_be_detected: bool
-    # The original or the clone, whichever was lost first.
-    lost_disk: Disk | None = None
+def compute_worst_error(estimates: Iterable[Float64Array], target: Float64Array, bounds: Bounds) -> float:
+    """Return the relative distance from `target` of the worst tensor of any of `estimates`."""
+    return float(divide_norms(compute_worst_distances(estimates, target, bounds), target, bounds).max())
 
 
 class ReceiptBook:
@@ -159,44 +162,68 @@ class ReceiptBook:
 
     def __init__(self, bounds: Bounds) -> None:
         self.contributed = create_zero_amount(bounds)
-        self.lost = sum_disks([], bounds)
         self.update_count = 0
-        self.published_model: Float64Array | None = None
+        self.weights: dict[int, float] = {}
         # Breaches of the Saved promise.
         self.violations: list[str] = []
-        self._bounds = bounds
-        self._weights: dict[int, float] = {}
+        self._published_model: Float64Array | None = None
         # A client has at most one unacknowledged update per peer.
         self._unacknowledged: dict[int, history.UpdateSent] = {}
         self._last_receipts: dict[int, Receipt] = {}
-        self._last_lost_disks: dict[int, Disk] = {}
-        self._undetected_copies: list[_Copy] = []
+        # By update id, the steps whose scale is only an expected one: that scale, and the delta.
+        self._unscaled_steps: dict[tuple[int, str], tuple[float, Float64Array]] = {}
+        # By peer, the indexes of the updates whose receipts were final.
+        self._final_indexes: dict[int, set[int]] = defaultdict(set)
+        self._lost_disks: list[history.DiskLost] = []
+        self._has_copies = False
 
     def add_record(self, record: history.Record) -> None:
         match record:
             case history.RunStarted():
-                self.published_model = record.published_model
+                self._published_model = record.published_model
             case history.Published():
-                self._contribute(np.zeros(self._bounds[-1]), 0, record.generation)
+                self._contribute(0 * self.contributed.mass, 0, record.generation)
             case history.Joined():
-                self._weights[record.peer] = record.weight
+                self.weights[record.peer] = record.weight
+                base = self._published_model if record.generation and self._published_model is not None else 0.0
                 units = round(Fraction(record.weight) * UNITS_PER_WEIGHT)
-                self._contribute(record.weight * record.model, units, record.generation)
+                self._contribute(record.weight * (record.model - base), units, record.generation)
             case history.UpdateSent():
                 self._unacknowledged[record.peer] = record
             case history.UpdateAcknowledged():
                 self._add_receipt(record.peer, record.receipt)
+            case history.UpdateFinalized():
+                self._add_final_receipt(record.peer, record.receipt)
             case history.DiskLost():
-                self._add_lost_disk(record.disk)
+                self._check_disk(record.disk)
+                self._lost_disks.append(record)
+                for table in (self._unacknowledged, self._last_receipts, self._final_indexes):
+                    table.pop(record.disk.peer, None)
             case history.DiskCopied():
-                self._add_copy(record)
+                self._has_copies = True
+                self.weights[record.disk.peer] = self.weights[record.source_peer]
+                if record.disk.last_receipt:
+                    self._last_receipts[record.disk.peer] = record.disk.last_receipt
 
-    def compute_remainder(self) -> Amount:
-        """Return what the receipts leave for the live disks, ignoring shares in flight with a lost one."""
-        return self.contributed - self.lost.holdings
+    def build_balance(self, inspection: history.Inspected) -> Balance:
+        """Check the inspected disks against their receipts, and return the balance for them as the only survivors."""
+        for disk in inspection.disks:
+            self._check_disk(disk)
+        absent_disks = [
+            *(each.disk for each in self._lost_disks),
+            *(each for each in inspection.disks if each.has_left),
+        ]
+        return Balance(
+            contributed=self.contributed,
+            surviving=sum(inspection.group_contents, inspection.stopped_contents),
+            lost=sum((each.contents for each in self._lost_disks), Contents()),
+            live_joins=_list_joins([each for each in inspection.disks if not each.has_left]),
+            absent_joins=_list_joins(absent_disks),
+            has_copies=self._has_copies,
+        )
 
     def _contribute(self, mass: Float64Array, weight_units: int, generation: int) -> None:
-        model = self.published_model if generation else None
+        model = self._published_model if generation else None
         self.contributed += Amount(mass=mass, weight_units=weight_units, generation=generation, model=model)
 
     def _add_receipt(self, peer: int, receipt: Receipt) -> None:
@@ -209,52 +236,21 @@ class ReceiptBook:
         del self._unacknowledged[peer]
         self._last_receipts[peer] = receipt
         self.update_count += 1
-        self._contribute(self._weights[peer] * receipt.scale * update.delta, 0, receipt.generation)
+        self._contribute(self.weights[peer] * receipt.scale * update.delta, 0, receipt.generation)
+        if update.is_step:
+            self._unscaled_steps[peer, receipt.update_id] = receipt.scale, update.delta
+        elif receipt.scale != 1:
+            self.violations.append(f"peer {peer} saved {receipt.update_id!r} with scale {receipt.scale!r}, expected 1")
         if receipt.update_index != (expected_index := last.update_index + 1 if last else 1):
             self.violations.append(
                 f"peer {peer} saved {receipt.update_id!r} as update {receipt.update_index}, expected {expected_index}"
             )
 
-    def _add_lost_disk(self, disk: Disk) -> None:
-        self._check_disk(disk)
-        self._unacknowledged.pop(disk.peer, None)
-        self._last_receipts.pop(disk.peer, None)
-        self._last_lost_disks[disk.peer] = disk
-        self.lost += sum_disks([disk], self._bounds)
-        for copy in self._undetected_copies:
-            if disk.peer in copy.peers:
-                copy.peers.remove(disk.peer)
-                copy.must_be_detected, copy.lost_disk = False, copy.lost_disk or disk
-
-    def _add_copy(self, record: history.DiskCopied) -> None:
-        self._weights[record.disk.peer] = self._weights[record.source_peer]
-        if record.disk.last_receipt:
-            self._last_receipts[record.disk.peer] = record.disk.last_receipt
-        copy = _Copy(record.disk, {record.source_peer, record.disk.peer}, must_be_detected=True)
-        self._undetected_copies.append(copy)
-        if record.disk.peer == record.source_peer:
-            copy.lost_disk = self._last_lost_disks[record.source_peer]
-            copy.must_be_detected = _has_delivered_since(copy.lost_disk, record.disk)
-
-    def build_balance(self, disks: Sequence[Disk]) -> Balance:
-        """Check `disks` against their receipts, and return the balance for them as the only live disks."""
-        for disk in disks:
-            self._check_disk(disk)
-        live = sum_disks(disks, self._bounds)
-        lost = self.lost.model_copy()
-        for copy in self._undetected_copies:
-            if copy.lost_disk is not None and not copy.must_be_detected:
-                # The other disk also holds the copied mass, and each share that both have credited since.
-                lost.holdings -= copy.disk.holdings
-                for share_id, share in (live.committed | lost.committed).items():
-                    is_repeated = _is_credited(copy.lost_disk, share_id) and _is_credited(live, share_id)
-                    if is_repeated and not _is_credited(copy.disk, share_id):
-                        lost.holdings -= share
-        return Balance(contributed=self.contributed, live=live, lost=lost)
-
-    def has_undetected_copy(self) -> bool:
-        """Return whether, at the last `build_balance`, an old copy still held mass that exists twice."""
-        return any(copy.must_be_detected for copy in self._undetected_copies)
+    def _add_final_receipt(self, peer: int, receipt: Receipt) -> None:
+        self._final_indexes[peer].add(receipt.update_index)
+        if step := self._unscaled_steps.pop((peer, receipt.update_id), None):
+            expected_scale, delta = step
+            self._contribute(self.weights[peer] * (receipt.scale - expected_scale) * delta, 0, receipt.generation)
 
     def _check_disk(self, disk: Disk) -> None:
         update, receipt = self._unacknowledged.get(disk.peer), disk.last_receipt
@@ -265,8 +261,12 @@ class ReceiptBook:
             self.violations.append(
                 f"the last receipt on the disk of peer {disk.peer} is {receipt}, expected {expected}"
             )
-        self._undetected_copies = [
-            copy
-            for copy in self._undetected_copies
-            if disk.peer not in copy.peers or disk.rollback_count <= copy.disk.rollback_count
-        ]
+        for first, last in disk.non_final_index_ranges:
+            if indexes := self._final_indexes[disk.peer].intersection(range(first, last + 1)):
+                self.violations.append(
+                    f"update {min(indexes)} of peer {disk.peer} had a final receipt, but is not final on its disk"
+                )
+
+
+def _list_joins(disks: Sequence[Disk]) -> dict[int, int]:
+    return {disk.join_id: disk.weight_units for disk in disks}

@@ -12,8 +12,8 @@ from typing import TypeVar, get_args
 import numpy as np
 
 from pushsum.base.arrays import Float64Array
+from pushsum.core.audit import compute_running_audit
 from pushsum.errors import InvalidInputError
-from pushsum.ledger.audit import compute_audit
 from pushsum.testing.oracle import accounting, limits, stability, tracking
 from pushsum.testing.oracle.accounting import UNITS_PER_WEIGHT, Reconciliation
 from pushsum.testing.oracle.disks import decode_report
@@ -24,7 +24,7 @@ from pushsum.testing.scenarios.definition import Scenario
 
 T = TypeVar("T")
 MAX_LISTED_VIOLATION_COUNT = 50
-BYTE_COUNTERS = ("bytes_sent", "upload_bytes_sent", "gossip_bytes_sent", "publish_bytes_sent", "disk_bytes_written")
+BYTE_COUNTERS = ("bytes_sent", "payload_bytes_sent", "disk_bytes_written")
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,9 +77,8 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, T
     _check_completeness(summaries)
     scenario, bounds = summaries[0].scenario, summaries[0].bounds
     balance = functools.reduce(operator.add, (summary.balance for summary in summaries))
-    result = accounting.reconcile_balance(balance, bounds)
-    running = functools.reduce(operator.add, (summary.running for summary in summaries))
-    target = accounting.compute_average(running.compute_total().convert_to(balance.contributed))
+    result = accounting.reconcile_balance(balance, scenario, bounds)
+    target = _compute_target(summaries, balance)
     points = _merge_samples(summaries, target)
     quiet_time_s = max(summary.quiet_time_s for summary in summaries)
     running_peers = {peer for summary in summaries for peer in summary.running_peers}
@@ -89,9 +88,10 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, T
     rounds = round((until_converged[-1].time_s - quiet_time_s) / round_period_s, 1) if until_converged else None
     counters = _sum_counters(summary.counters for summary in summaries)
 
-    promises, violations = _collect_violations(summaries, counters)
-    for text in [*result.list_violations(), *(_check_audit(summaries, result) if scenario.checks.audit else [])]:
-        violations.append(("conservation", text))
+    promises, violations = _collect_violations(summaries)
+    violations += result.violations
+    if scenario.checks.audit:
+        violations += [("conservation", text) for text in _check_audit(summaries, result)]
     if rounds is None or rounds > scenario.checks.convergence_rounds:
         outcome = f"it ended at {points[-1].errors.max():.3g}" if rounds is None else f"it took {rounds:g}"
         goal = f"{scenario.checks.target_error:g} in {scenario.checks.convergence_rounds} rounds"
@@ -116,13 +116,11 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, T
         busiest_over_median_bytes=max(bytes_sent) / median_bytes_sent if median_bytes_sent else None,
         error=float(points[-1].errors[0]),
         tensor_error=float(points[-1].errors[1:].max()),
-        error_against_receipts=float(
-            _bound_final_errors(summaries, accounting.compute_average(balance.contributed))[0]
-        ),
+        error_against_receipts=float(_bound_final_errors(summaries, balance.contributed.compute_average())[0]),
         joined_weight=balance.contributed.weight_units / UNITS_PER_WEIGHT,
-        live_weight=result.live.weight_units / UNITS_PER_WEIGHT,
-        departed_weight=result.departed.weight_units / UNITS_PER_WEIGHT,
-        weight_error=abs(result.excess_weight_units) / UNITS_PER_WEIGHT,
+        live_weight=result.live_weight_units / UNITS_PER_WEIGHT,
+        departed_weight=result.departed_weight_units / UNITS_PER_WEIGHT,
+        weight_error=result.weight_error_units / UNITS_PER_WEIGHT,
         mass_drift=result.mass_drift,
         promises_kept={name: all(name != broken for broken, _ in violations) for name in promises},
         convergence=convergence,
@@ -144,15 +142,18 @@ def check_summaries(summaries: Sequence[MachineSummary]) -> tuple[CheckResult, T
     return check_result, _build_timeline(summaries, points, maxima, check_result)
 
 
-def _collect_violations(
-    summaries: Sequence[MachineSummary], counters: Counter[str]
-) -> tuple[list[str], list[tuple[str, str]]]:
+def _compute_target(summaries: Sequence[MachineSummary], balance: accounting.Balance) -> Float64Array:
+    references = [summary.reference for summary in summaries if summary.running_peers]
+    if references and not summaries[0].scenario.has_exact_target:
+        return np.asarray(np.mean(references, axis=0))
+    running = functools.reduce(operator.add, (summary.running for summary in summaries))
+    return balance.compute_target(running, summaries[0].stripe_bounds)
+
+
+def _collect_violations(summaries: Sequence[MachineSummary]) -> tuple[list[str], list[tuple[str, str]]]:
     """Return the promises that the run checks, and their violations in the machines' samples and inspections."""
     scenario, bounds = summaries[0].scenario, summaries[0].bounds
     promises = [name for name in get_args(Promise) if any(name not in each.unchecked_promises for each in summaries)]
-    if scenario.settings.mixing == "pairs" or not counters["rounds_completed"]:
-        # Only a swarm whose groups publish makes these two.
-        promises = [name for name in promises if name not in ("same_model", "current")]
     violations: list[tuple[str, str]] = [
         (name, text) for summary in summaries for name, text in summary.violations if name in promises
     ]
@@ -181,15 +182,16 @@ def _check_completeness(summaries: Sequence[MachineSummary]) -> None:
 
 
 def _check_audit(summaries: Sequence[MachineSummary], result: Reconciliation) -> list[str]:
-    """Compare the product's audit, which sees only the survivors' ledgers, with the checker's totals."""
-    audit = compute_audit([decode_report(report) for summary in summaries for report in summary.ledger_reports])
+    """Compare the product's audit, which sees only the surviving disks, with the checker's totals."""
+    reports = dict(enumerate(decode_report(report) for summary in summaries for report in summary.audit_reports))
+    audit = compute_running_audit(reports, reports)
     violations = [f"the audit reports that {text}" for text in audit.mismatches]
-    for name, reported, amount in (
-        ("live", audit.live_weight, result.live),
-        ("departed", audit.departed_weight, result.departed),
-        ("joined", audit.joined_weight, result.live + result.departed),
+    for name, reported, units in (
+        ("live", audit.live_weight, result.live_weight_units),
+        ("departed", audit.departed_weight, result.departed_weight_units),
+        ("joined", audit.joined_weight, result.live_weight_units + result.departed_weight_units),
     ):
-        if reported != (expected := amount.weight_units / UNITS_PER_WEIGHT):
+        if reported != (expected := units / UNITS_PER_WEIGHT):
             violations.append(f"the audit reports a {name} weight of {reported!r}, but the disks show {expected!r}")
     return violations
 

@@ -4,91 +4,37 @@ An update is recorded durably before it is sent, so the history covers whatever 
 Models appear as projections; see `projection`.
 """
 
-import base64
 import os
 import threading
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Any, Literal
+from typing import Annotated, Literal
 
-import numpy as np
 import pydantic
 
-from pushsum.base.arrays import Bounds, Float64Array
+from pushsum.base.arrays import Bounds
 from pushsum.errors import InvalidInputError
 from pushsum.results import Receipt
+from pushsum.testing.oracle.contents import Contents
+from pushsum.testing.oracle.models import Model, Vector
 from pushsum.testing.scenarios.definition import Action, Scenario, describe_validation_error
 from pushsum.testing.scenarios.schedule import PeerState
 
-UNITS_PER_WEIGHT = 2**64
 
-
-def _decode_vector(value: Any) -> Any:
-    return value if isinstance(value, np.ndarray) else np.frombuffer(base64.b64decode(str(value)), "<f8")
-
-
-Vector = Annotated[
-    Float64Array,
-    pydantic.PlainValidator(_decode_vector),
-    pydantic.PlainSerializer(lambda vector: base64.b64encode(vector.astype("<f8").tobytes()).decode()),
-]
-
-
-class Model(pydantic.BaseModel, ser_json_bytes="base64", val_json_bytes="base64", ser_json_inf_nan="constants"):
-    """Base class of everything that is written to a history or a summary."""
-
-
-class Amount(Model):
-    """Projected mass, and weight in units of 2**-64. In a later generation, it counts as its weight times the model."""
-
-    mass: Vector
-    weight_units: int
-    generation: int = 0
-    # The generation's model. A share omits it, since it is only ever added to the holdings of its disk.
-    model: Vector | None = None
-
-    def __add__(self, other: "Amount") -> "Amount":
-        first, second = self.convert_to(other), other.convert_to(self)
-        return first.model_copy(
-            update={"mass": first.mass + second.mass, "weight_units": first.weight_units + second.weight_units}
-        )
-
-    def __sub__(self, other: "Amount") -> "Amount":
-        return self + other.model_copy(update={"mass": -other.mass, "weight_units": -other.weight_units})
-
-    def convert_to(self, other: "Amount") -> "Amount":
-        """Return this amount in the generation of `other`, if that is a later one."""
-        if other.model is None or other.generation <= self.generation:
-            return self
-        mass = self.weight_units / UNITS_PER_WEIGHT * other.model
-        return other.model_copy(update={"mass": mass, "weight_units": self.weight_units})
-
-
-class Channels(Model):
-    """Outboxes and inboxes. A channel's id is "sender:receiver", and a share's is "sender:receiver:number"."""
-
-    # The shares in outboxes, by share id.
-    committed: dict[str, Amount] = {}
-    # By channel id, the number of the last share credited. Each inbox has at least one entry.
-    cursors: dict[str, int] = {}
-    # The outboxes and inboxes that a leaver has committed to a successor, by the id of the share that carries them.
-    handovers: dict[str, "Channels"] = {}
-    # A masked upload's share id -> the id under which its sender credits it again, if the receiver refuses it.
-    refund_ids: dict[str, str] = {}
-
-
-class Disk(Channels):
-    """The contents of one data directory."""
+class Disk(Model):
+    """What one data directory says of its own peer."""
 
     peer: int
-    holdings: Amount
-    # By channel id, how many shares the last incarnation has committed to other peers.
-    commit_counts: dict[str, int] = {}
+    # Equal for all copies of a directory.
+    join_id: int
+    weight_units: int
     last_receipt: Receipt | None
-    rollback_count: int
+    # Inclusive ranges of the update indexes that the loss of this disk might remove. The join has index 0.
+    non_final_index_ranges: list[tuple[int, int]] = []  # noqa: RUF012
+    rollback_count: int = 0
     has_left: bool = False
     # Serialized input to the audit under test. The checker's own totals do not use it.
-    ledger_report: bytes = b""
+    audit_report: bytes = b""
 
 
 class RunStarted(Model):
@@ -96,7 +42,9 @@ class RunStarted(Model):
     scenario: Scenario
     machine_index: int
     machine_count: int
+    # The offsets of the tensors, and those of the stripes, in a projected vector.
     bounds: Bounds
+    stripe_bounds: Bounds
     # The model of every generation, if the scenario publishes any.
     published_model: Vector | None = None
 
@@ -115,6 +63,7 @@ class Joined(Model):
     peer: int
     weight: float
     model: Vector
+    has_adopted: bool = False
     # That of an adopted model. A peer's own model belongs to generation 0.
     generation: int = 0
 
@@ -130,6 +79,7 @@ class UpdateSent(Model):
     peer: int
     update_id: str
     delta: Vector
+    is_step: bool = False
 
 
 class UpdateAcknowledged(Model):
@@ -140,6 +90,14 @@ class UpdateAcknowledged(Model):
     peer: int
     receipt: Receipt
     latency_s: float = 0.0
+
+
+class UpdateFinalized(Model):
+    """`get_receipt` has returned `receipt` with `is_final` set, and so with the real scale of a step."""
+
+    kind: Literal["update_finalized"] = "update_finalized"
+    peer: int
+    receipt: Receipt
 
 
 class StaleUpdateProbed(Model):
@@ -159,9 +117,11 @@ class Sampled(Model):
     has_partner: bool
     # A lower bound on the time for which the injected faults have kept the peer from mixing.
     isolated_s: float = 0.0
-    # Counter growth since the peer's previous sample, with its process's CPU time as `cpu_ms`.
+    # Counter growth since the peer's previous sample, with its process's CPU time as `cpu_ms` and the growth of
+    # `mixed_update_index` as `updates_published`.
     counters: dict[str, int]
-    latencies_s: dict[str, float]
+    # Of the client's calls, by method name.
+    latencies_s: dict[str, float] = {}  # noqa: RUF012
     connection_count: int = 0
     generation: int = 0
 
@@ -201,6 +161,7 @@ class PeerFailed(Model):
 class DiskLost(Model):
     kind: Literal["disk_lost"] = "disk_lost"
     disk: Disk
+    contents: Contents
 
 
 class DiskCopied(Model):
@@ -221,7 +182,10 @@ class Inspected(Model):
     disks: list[Disk]
     # The running peers on each side of the partition.
     groups: list[list[int]]
-    estimates: dict[int, Vector] = {}
+    # What the disks of each of `groups` hold, and what all other disks do.
+    group_contents: list[Contents]
+    stopped_contents: Contents
+    estimates: dict[int, Vector] = {}  # noqa: RUF012
 
     @property
     def running_peers(self) -> list[int]:
@@ -235,6 +199,7 @@ Record = (
     | Published
     | UpdateSent
     | UpdateAcknowledged
+    | UpdateFinalized
     | StaleUpdateProbed
     | Sampled
     | Measured
@@ -265,7 +230,7 @@ class HistoryWriter:
         with self._lock:
             self._file.write(b"".join(lines))
             self._file.flush()
-        if not all(isinstance(record, Sampled | Measured) for record in records):
+        if not all(isinstance(record, Sampled | Measured | UpdateFinalized) for record in records):
             os.fsync(self._file.fileno())
 
     def close(self) -> None:

@@ -11,14 +11,14 @@ import numpy as np
 
 from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.testing.oracle import accounting, history
-from pushsum.testing.oracle.history import Amount, Model, Vector
+from pushsum.testing.oracle.accounting import UNITS_PER_WEIGHT, Amount
+from pushsum.testing.oracle.models import Model, Vector
 from pushsum.testing.oracle.projection import compute_norms
 from pushsum.testing.scenarios.definition import Scenario
 from pushsum.testing.scenarios.schedule import build_schedule
-from pushsum.testing.simulator.stability import MAX_CODING_GAIN
 
 # Each changes the average, and so ends the check.
-_RESETTING_ACTIONS = frozenset({"join", "empty_disk", "restore", "clone", "publish"})
+_RESETTING_ACTIONS = frozenset({"join", "empty_disk", "publish"})
 _READING_ACTIONS = frozenset({"inspect", "expect_convergence"})
 
 
@@ -32,6 +32,7 @@ class StabilitySummary(Model):
     # Whether each of its peers was then current, and it had sent no update for `stable_rounds`.
     is_quiet: bool
     # By sample index: the largest distance of a current estimate, and the summed norms of the updates sent.
+    # That of an update is multiplied by its peer's weight, and that of a training step is not.
     distances: dict[int, Vector]
     update_norms: dict[int, Vector]
 
@@ -60,7 +61,8 @@ class StabilityRecorder:
         summary = self.summary = self.summary or self._create_summary()
         index = int(self._time_s // self._started.scenario.sample_period_s)
         if isinstance(record, history.UpdateSent):
-            summary.update_norms[index] = summary.update_norms.get(index, 0.0) + compute_norms(record.delta, bounds)
+            norms = compute_norms(record.delta, bounds) * (1.0 if record.is_step else self._book.weights[record.peer])
+            summary.update_norms[index] = summary.update_norms.get(index, 0.0) + norms
         elif isinstance(record, history.Sampled) and record.is_current and self._time_s < self._end_s:
             distances = compute_norms(record.estimate - summary.reference, bounds)
             summary.distances[index] = np.maximum(summary.distances.get(index, 0.0), distances)
@@ -80,9 +82,9 @@ class StabilityRecorder:
                         del self._last_samples[peer]
 
     def _create_summary(self) -> StabilitySummary:
-        scenario, contributed = self._started.scenario, self._book.compute_remainder()
+        scenario, contributed = self._started.scenario, self._book.contributed
         estimates = [each.estimate for each in self._last_samples.values() if each and each.is_current]
-        reference = accounting.compute_average(contributed)
+        reference = contributed.compute_average()
         if self._started.machine_count > 1 and estimates:
             reference = np.mean(estimates, axis=0)
         quiet_rounds = (self._start_s - self._update_time_s) / scenario.settings.round_period_s
@@ -100,7 +102,7 @@ def list_violations(parts: Sequence[StabilitySummary | None], scenario: Scenario
     """Return the violations of all machines' `parts`, or None if the swarm was not settled and did not have to be."""
     checks, summaries = scenario.checks, [each for each in parts if each and each.is_quiet]
     total = sum((each.contributed for each in summaries), accounting.create_zero_amount(bounds))
-    average = accounting.compute_average(total)
+    average = total.compute_average()
 
     def compute_error(distances: Float64Array) -> float:
         return float(accounting.divide_norms(distances, average, bounds).max())
@@ -111,9 +113,10 @@ def list_violations(parts: Sequence[StabilitySummary | None], scenario: Scenario
         text = "the swarm was not settled at checks.settled_at_s"
         return None if checks.settled_at_s is None else [f"{text} = {checks.settled_at_s:g}"]
     violations, allowed = [], np.zeros(len(bounds))
+    divisor = 1.0 if scenario.is_training else total.weight_units / UNITS_PER_WEIGHT
     # An update counts from the sample before its own, since the machines' clocks differ.
     for index in sorted({i for each in summaries for i in (*each.distances, *(j - 1 for j in each.update_norms))}):
-        allowed += MAX_CODING_GAIN * sum(each.update_norms.get(index + 1, 0.0) for each in summaries)
+        allowed += sum(each.update_norms.get(index + 1, 0.0) for each in summaries) / divisor
         excesses = [each.distances[index] - offset - allowed for each, offset in offsets if index in each.distances]
         if excesses and not (error := compute_error(np.max(excesses, axis=0))) <= checks.target_error:
             text = f"a current estimate was {error:.3g} further from the settled average than later updates explain"

@@ -2,7 +2,8 @@
 
 A summary keeps each sample only as its distance from a reference, which is the mean of the machine's final estimates.
 The checker adds the distance from the reference to the target, so its errors are upper bounds.
-On one machine the reference is the target, and they are exact.
+On one machine the reference is the target, and they are exact. Without `Scenario.has_exact_target`, the target is the
+mean of the final estimates, so that the errors show only agreement.
 """
 
 import dataclasses
@@ -10,7 +11,7 @@ import gzip
 import zlib
 from collections import Counter, defaultdict
 from pathlib import Path
-from typing import Literal
+from typing import Literal, cast
 
 import numpy as np
 import pydantic
@@ -18,15 +19,27 @@ import pydantic
 from pushsum.base.arrays import Bounds, Float64Array
 from pushsum.errors import InvalidInputError
 from pushsum.testing.oracle import accounting, history, magnification, tracking
-from pushsum.testing.oracle.accounting import Balance, DiskTotals
+from pushsum.testing.oracle.accounting import Balance
+from pushsum.testing.oracle.contents import Contents
 from pushsum.testing.oracle.disks import decode_report, encode_report
-from pushsum.testing.oracle.history import Model, Vector, read_history
+from pushsum.testing.oracle.history import read_history
+from pushsum.testing.oracle.models import Model, Vector
 from pushsum.testing.oracle.stability import StabilityRecorder, StabilitySummary
 from pushsum.testing.scenarios.definition import Scenario, describe_validation_error
 from pushsum.testing.workloads import NORMAL_WORKLOAD_NAMES
 
-Promise = Literal["conservation", "saved", "convergence", "staleness", "progress", "same_model", "current", "stability"]
-# After decompression. A peer adds about 10 kB.
+Promise = Literal[
+    "conservation",
+    "saved",
+    "exactly_once",
+    "convergence",
+    "staleness",
+    "progress",
+    "same_model",
+    "current",
+    "stability",
+]
+# After decompression.
 MAX_SUMMARY_SIZE_BYTES = 256 * 2**20
 
 
@@ -45,10 +58,11 @@ class MachineSummary(Model):
     machine_index: int
     machine_count: int
     bounds: Bounds
+    stripe_bounds: Bounds
     balance: Balance
-    running: DiskTotals
+    running: Contents
     running_peers: list[int]
-    ledger_reports: list[bytes]
+    audit_reports: list[bytes]
     reference: Vector
     final_distances: Vector
     samples: dict[int, SampleSummary]
@@ -69,26 +83,24 @@ class MachineSummary(Model):
 
 def summarize_history(path: Path) -> MachineSummary:
     """Return the summary of a finished history. It reads the file repeatedly, and never holds it in memory."""
-    started, final = None, None
-    joins: dict[int, history.Joined] = {}
-    first_updates: list[history.UpdateSent] = []
+    unfinished_error = InvalidInputError(
+        f"{path} is the history of an unfinished run; repeat `pushsum run` to resume it"
+    )
+    if not isinstance(started := next(read_history(path), None), history.RunStarted):
+        raise unfinished_error
+    final, book, collector = None, accounting.ReceiptBook(started.bounds), magnification.UpdateCollector()
     for record in read_history(path):
-        match record:
-            case history.RunStarted():
-                started = record
-            case history.Joined():
-                joins.setdefault(record.peer, record)
-            case history.UpdateSent() if len(first_updates) < magnification.MAX_UPDATE_COUNT:
-                first_updates.append(record)
-            case history.Inspected(purpose="final"):
-                final = record
-    if started is None or final is None:
-        raise InvalidInputError(f"{path} is the history of an unfinished run; repeat `pushsum run` to resume it")
-    check = None
+        book.add_record(record)
+        collector.add_record(record)
+        if isinstance(record, history.Inspected) and record.purpose == "final":
+            final = record
+    if final is None:
+        raise unfinished_error
+    reference = book.build_balance(final).compute_target(sum(final.group_contents, Contents()), started.stripe_bounds)
+    if final.estimates and (started.machine_count > 1 or not started.scenario.has_exact_target):
+        reference = np.mean(list(final.estimates.values()), axis=0)
     is_normal = started.scenario.load.workload in NORMAL_WORKLOAD_NAMES
-    if is_normal and first_updates and started.bounds[-1] >= magnification.MIN_PROJECTION_LENGTH:
-        check = magnification.MagnificationCheck(joins, first_updates, started.bounds)
-    summarizer = _Summarizer(started, final, check)
+    summarizer = _Summarizer(started, final, reference, collector.create_check(started.bounds) if is_normal else None)
     for record in read_history(path):
         summarizer.add_record(record)
     is_tracking = started.scenario.load.tracking
@@ -119,7 +131,7 @@ def _remove_repeated_joins(disks: list[history.Disk]) -> list[bytes]:
     """Keep each join record only in the first report that lists it, which halves a summary. The audit unites them."""
     known_joins: dict[str, int] = {}
     reports = []
-    for report in (decode_report(disk.ledger_report) for disk in disks):
+    for report in (decode_report(disk.audit_report) for disk in disks):
         joins = {peer_id: weight for peer_id, weight in report.joins.items() if known_joins.get(peer_id) != weight}
         known_joins |= joins
         reports.append(encode_report(dataclasses.replace(report, joins=joins)))
@@ -128,27 +140,23 @@ def _remove_repeated_joins(disks: list[history.Disk]) -> list[bytes]:
 
 class _Summarizer:
     def __init__(
-        self, started: history.RunStarted, final: history.Inspected, check: magnification.MagnificationCheck | None
+        self,
+        started: history.RunStarted,
+        final: history.Inspected,
+        reference: Float64Array,
+        check: magnification.MagnificationCheck | None,
     ) -> None:
         self._started, self._final, self._magnification_check = started, final, check
         self._scenario, self._bounds = started.scenario, started.bounds
         self._book = accounting.ReceiptBook(self._bounds)
         self._stability = StabilityRecorder(started, self._book)
-        self._running = self._sum_group(final, final.running_peers)
-        self._reference = accounting.compute_average(self._running.compute_total())
-        if started.machine_count > 1 and final.estimates:
-            # Errors are bounded by way of the reference, so it must be near the estimates. One machine's mass over its
-            # weight is not: an owner there holds the unpublished sum of a whole group.
-            self._reference = np.mean(list(final.estimates.values()), axis=0)
+        self._reference = reference
         self._samples: dict[int, SampleSummary] = {}
         self._counters: Counter[str] = Counter()
-        # An update counts more in the target while less weight remains, and a joiner can adopt that target.
-        self._min_weight_units = self._running.compute_total().weight_units
         self._ready_time_s = 0.0
         # Consecutive samples in which a peer had a partner but was not current.
         self._stalled_sample_counts: dict[int, int] = defaultdict(int)
         self._quiet_time_s = self._scenario.duration_s
-        self._has_copies = False
         self._violations: list[tuple[Promise, str]] = []
         self._events: list[tuple[float, str]] = []
         self._measurements: list[history.Measured] = []
@@ -161,8 +169,6 @@ class _Summarizer:
                 self._ready_time_s = record.ready_time_s
             case history.UpdateAcknowledged():
                 self._quiet_time_s = max(self._quiet_time_s, record.time_s)
-            case history.DiskCopied():
-                self._has_copies = True
             case history.Sampled():
                 self._add_sample(record)
             case history.Measured():
@@ -180,18 +186,20 @@ class _Summarizer:
 
     def build_summary(self, tracked_rounds: list[tracking.TrackedRound]) -> MachineSummary:
         final = self._final
-        balance = self._book.build_balance(final.disks)
+        balance = self._book.build_balance(final)
         self._counters["rollbacks"] = sum(disk.rollback_count for disk in final.disks)
         is_checked: dict[Promise, bool] = {
             "same_model": self._magnification_check is not None,
             "current": self._started.machine_count == 1,
         }
         return MachineSummary(
-            **{name: getattr(self._started, name) for name in ("scenario", "machine_index", "machine_count", "bounds")},
+            **{name: getattr(self._started, name) for name in ("scenario", "machine_index", "machine_count")},
+            bounds=self._bounds,
+            stripe_bounds=self._started.stripe_bounds,
             balance=balance,
-            running=self._running,
+            running=sum(final.group_contents, Contents()),
             running_peers=final.running_peers,
-            ledger_reports=_remove_repeated_joins(final.disks) if self._scenario.checks.audit else [],
+            audit_reports=_remove_repeated_joins(final.disks) if self._scenario.checks.audit else [],
             reference=self._reference,
             final_distances=accounting.compute_worst_distances(final.estimates.values(), self._reference, self._bounds),
             samples=self._samples,
@@ -208,10 +216,6 @@ class _Summarizer:
             stability=self._stability.summary,
         )
 
-    def _sum_group(self, inspection: history.Inspected, group: list[int]) -> DiskTotals:
-        members = set(group)
-        return accounting.sum_disks([disk for disk in inspection.disks if disk.peer in members], self._bounds)
-
     def _add_sample(self, record: history.Sampled) -> None:
         distances = accounting.compute_worst_distances(
             [record.estimate], self._get_reference(record.time_s), self._bounds
@@ -227,14 +231,13 @@ class _Summarizer:
         sample.counters.update(counters)
         sample.bytes_sent_by_peer[record.peer] += counters.get("bytes_sent", 0)
         self._check_progress(record)
-        self._min_weight_units = min(self._min_weight_units, self._book.compute_remainder().weight_units)
         if record.is_current:
             self._check_current_estimate(record)
 
     def _get_reference(self, time_s: float) -> Float64Array:
         # While updates arrive, only a history with every receipt knows the target of the moment.
-        if self._started.machine_count == 1 and time_s < self._scenario.duration_s:
-            return accounting.compute_average(self._book.compute_remainder())
+        if self._started.machine_count == 1 and self._scenario.has_exact_target and time_s < self._scenario.duration_s:
+            return self._book.contributed.compute_average()
         return self._reference
 
     def _add_violation(self, promise: Promise, record: history.Sampled | history.PeerFailed, text: str) -> None:
@@ -248,11 +251,8 @@ class _Summarizer:
         # One more round, for the messages that were in flight when the isolation began.
         if self._started.machine_count == 1 and isolated_rounds > settings.staleness_limit_rounds + 2:
             self._add_violation("current", record, f"{prefix} {isolated_rounds:.0f} rounds with no reachable peer")
-        # The debt of an old copy is exempt from the promise.
-        if self._magnification_check and self._min_weight_units > 0 and not self._has_copies:
-            total_weight = self._min_weight_units / accounting.UNITS_PER_WEIGHT
-            if text := self._magnification_check.describe_violation(record.estimate, total_weight):
-                self._add_violation("same_model", record, text)
+        if self._magnification_check and (text := self._magnification_check.describe_violation(record.estimate)):
+            self._add_violation("same_model", record, text)
 
     def _check_progress(self, record: history.Sampled) -> None:
         is_stalled = record.has_partner and not record.is_current
@@ -264,8 +264,7 @@ class _Summarizer:
 
     def _add_measurement(self, record: history.Measured) -> None:
         self._measurements.append(record)
-        # An old copy unbalances the ledger until it is detected.
-        if record.series.get("is_unbalanced") and not self._has_copies:
+        if record.series.get("is_unbalanced"):
             text = "; ".join([f"at {record.time_s:.1f} s, the audit did not balance", *record.audit_mismatches])
             self._violations.append(("conservation", text))
 
@@ -279,16 +278,18 @@ class _Summarizer:
 
     def _check_inspection(self, record: history.Inspected) -> None:
         prefix = f"at {record.time_s:.1f} s"
-        balance = self._book.build_balance(record.disks)
-        if not self._book.has_undetected_copy():
-            result = accounting.reconcile_balance(balance, self._bounds)
-            self._violations += [("conservation", f"{prefix}, {text}") for text in result.list_violations()]
-            self._measurements.append(history.Measured(time_s=record.time_s, series={"mass_drift": result.mass_drift}))
-        for group in record.groups if record.purpose == "expect_convergence" else ():
-            target = accounting.compute_average(self._sum_group(record, group).compute_total())
+        balance = self._book.build_balance(record)
+        result = accounting.reconcile_balance(balance, self._scenario, self._bounds)
+        self._violations += [(cast(Promise, promise), f"{prefix}, {text}") for promise, text in result.violations]
+        self._measurements.append(history.Measured(time_s=record.time_s, series={"mass_drift": result.mass_drift}))
+        if record.purpose != "expect_convergence":
+            return
+        for group, contents in zip(record.groups, record.group_contents, strict=True):
             estimates = [record.estimates[peer] for peer in group if peer in record.estimates]
-            distances = accounting.compute_worst_distances(estimates, target, self._bounds)
-            error = float(accounting.divide_norms(distances, target, self._bounds).max())
+            target = balance.compute_target(contents, self._started.stripe_bounds)
+            if estimates and not self._scenario.has_exact_target:
+                target = np.mean(estimates, axis=0)
+            error = accounting.compute_worst_error(estimates, target, self._bounds)
             label = f"the group of {len(group)} peers with peer {group[0]} was within {error:.3g} of its own average"
             self._events.append((record.time_s, f"check: {label}"))
             if not error <= self._scenario.checks.target_error:

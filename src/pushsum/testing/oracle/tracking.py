@@ -11,11 +11,12 @@ from collections.abc import Iterable, Sequence
 import numpy as np
 
 from pushsum.testing.oracle import accounting, history
+from pushsum.testing.oracle.models import Model
 
 
-class TrackedRound(history.Model):
+class TrackedRound(Model):
     # The machine's receipts at the end of the round.
-    contributed: history.Amount
+    contributed: accounting.Amount
     # The current estimates, as rows of float32.
     estimates: bytes = b""
     # For every sample, the fraction of the round that had passed.
@@ -47,7 +48,7 @@ def compute_figures(rounds_by_machine: Sequence[Sequence[TrackedRound]]) -> dict
     """Return the errors in units of one update's norm. The median omits the first third, in which lag builds up."""
     errors = []
     for parts in zip(*rounds_by_machine, strict=True):
-        target = accounting.compute_average(functools.reduce(operator.add, (part.contributed for part in parts)))
+        target = functools.reduce(operator.add, (part.contributed for part in parts)).compute_average()
         estimates = np.frombuffer(b"".join(part.estimates for part in parts), "<f4").reshape(-1, len(target))
         errors += np.linalg.norm(estimates - target, axis=1).tolist()
     norms = [norm for rounds in rounds_by_machine for part in rounds for norm in part.update_norms]

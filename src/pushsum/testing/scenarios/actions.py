@@ -16,7 +16,8 @@ from pushsum.base.threads import count_usable_cores, map_in_threads
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, PushsumError
 from pushsum.identity.authority import sign_generation
 from pushsum.testing.oracle import history
-from pushsum.testing.oracle.disks import DiskReader
+from pushsum.testing.oracle.contents import Contents
+from pushsum.testing.oracle.disks import read_disk
 from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.schedule import Event, PeerState
 from pushsum.testing.scenarios.session import PeerSession
@@ -44,7 +45,6 @@ class ActionPerformer:
         self._connectivity = context.connectivity
         self._context = context
         self._sessions = sessions
-        self._disk_reader = DiskReader(context.projection)
         self._publish_lock = threading.Lock()
         self._round_period_s = context.scenario.settings.round_period_s
         self._poll_period_s = max(_MIN_POLL_PERIOD_S, _POLL_PERIOD_ROUNDS * self._round_period_s)
@@ -87,9 +87,14 @@ class ActionPerformer:
         self._start_peer(index, adopt=context.scenario.adopt and context.get_time_s() > 0)
         receipt = self._cluster.get_client(index).get_join_receipt()
         model = receipt.adopted_tensors or context.workload.get_model(index)
-        generation = receipt.generation if receipt.adopted_tensors else 0
-        weight, projected = context.workload.get_weight(index), context.projection.project_tensors(model)
-        context.append_records(history.Joined(peer=index, weight=weight, model=projected, generation=generation))
+        record = history.Joined(
+            peer=index,
+            weight=context.workload.get_weight(index),
+            model=context.projection.project_tensors(model),
+            has_adopted=bool(receipt.adopted_tensors),
+            generation=receipt.generation if receipt.adopted_tensors else 0,
+        )
+        context.append_records(record)
         session.mark_started()
 
     def check_process(self, session: PeerSession) -> None:
@@ -103,6 +108,7 @@ class ActionPerformer:
         """Read every estimate, kill every peer, and record the final inspection."""
         for session in self._sessions.values():
             self.check_process(session)
+        self._call_running_peers(PeerSession.record_final_receipts)
         self._call_running_peers(PeerSession.probe_staleness)
         estimates = self._call_running_peers(PeerSession.fetch_estimate)
         time_s = self._context.get_time_s()
@@ -112,7 +118,7 @@ class ActionPerformer:
     def abandon_run(self) -> None:
         """Record every disk as lost, for a machine that will not return."""
         for session in self._list_sessions("running", "paused", "stopped", "left"):
-            self._context.append_records(history.DiskLost(disk=self._read_disk(session.index)))
+            self._record_lost_disk(session.index)
             session.set_state("destroyed")
         time_s = min(self._context.get_time_s(), self._context.scenario.duration_s)
         self._context.append_records(
@@ -227,10 +233,14 @@ class ActionPerformer:
     def _destroy_disk(self, session: PeerSession) -> None:
         self._kill_peer(session)
         with session.update_lock:
-            self._context.append_records(history.DiskLost(disk=self._read_disk(session.index)))
+            self._record_lost_disk(session.index)
             session.mark_disk_lost()
             session.set_state("absent")
             self._cluster.destroy_peer(session.index)
+
+    def _record_lost_disk(self, index: int) -> None:
+        ((disk, contents),) = self._read_disks([index])
+        self._context.append_records(history.DiskLost(disk=disk, contents=contents))
 
     def _copy_disk(self, session: PeerSession, destination: Path) -> None:
         shutil.rmtree(destination, ignore_errors=True)
@@ -251,12 +261,23 @@ class ActionPerformer:
 
     def _record_inspection(self, purpose: Any, time_s: float, estimates: dict[int, Float64Array]) -> None:
         indexes = self._connectivity.list_indexes("running", "paused", "stopped", "left")
-        disks = self._read_disks(indexes)
-        if purpose != "final":
-            disks = [disk.model_copy(update={"ledger_report": b""}) for disk in disks]
+        results = self._read_disks(indexes)
+        disks = [disk if purpose == "final" else disk.model_copy(update={"audit_report": b""}) for disk, _ in results]
         running, isolated = set(self._connectivity.list_indexes("running")), self._connectivity.isolated_indexes
-        groups = [sorted(side) for side in (running - isolated, running & isolated) if side]
-        record = history.Inspected(time_s=time_s, purpose=purpose, disks=disks, groups=groups, estimates=estimates)
+        groups = [side for side in (running - isolated, running & isolated) if side]
+
+        def merge_contents(peers: set[int]) -> Contents:
+            return sum((contents for disk, contents in results if disk.peer in peers), Contents())
+
+        record = history.Inspected(
+            time_s=time_s,
+            purpose=purpose,
+            disks=disks,
+            groups=[sorted(group) for group in groups],
+            group_contents=[merge_contents(group) for group in groups],
+            stopped_contents=merge_contents(set(indexes) - running),
+            estimates=estimates,
+        )
         self._context.append_records(record)
 
     @contextlib.contextmanager
@@ -285,17 +306,17 @@ class ActionPerformer:
         return [self._sessions[index] for index in self._connectivity.list_indexes(*states)]
 
     def _read_disk(self, index: int) -> history.Disk:
-        return self._read_disks([index])[0]
+        return self._read_disks([index])[0][0]
 
-    def _read_disks(self, indexes: list[int]) -> list[history.Disk]:
+    def _read_disks(self, indexes: list[int]) -> list[tuple[history.Disk, Contents]]:
         context, directories = self._context, map(self._cluster.get_data_directory, indexes)
-        read = partial(self._disk_reader.read_disk, published_model=context.book.published_model)
+        read = partial(read_disk, context.projection)
         process_count = min(count_usable_cores(), len(indexes) // _DISKS_PER_PROCESS)
         with context.disk_lock:
             if process_count < 2:
                 return list(map(read, indexes, directories))
             with ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor:
-                return list(executor.map(read, indexes, directories))
+                return list(executor.map(read, indexes, directories, chunksize=_DISKS_PER_PROCESS))
 
     def _get_backup_directory(self, index: int) -> Path:
         return self._cluster.directory / "backups" / str(index)

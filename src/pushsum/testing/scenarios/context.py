@@ -4,9 +4,10 @@ import contextlib
 import math
 import threading
 import time
-from collections.abc import Iterable
+from collections.abc import Sequence
 from concurrent.futures import CancelledError
 
+import numpy as np
 import psutil
 
 from pushsum.base.arrays import Float64Array
@@ -62,11 +63,15 @@ class RunContext:
                 self.book.add_record(record)
         self._writer.append_records(*records)
 
-    def compute_error(self, estimates: Iterable[Float64Array]) -> float:
-        """Return the worst tensor's error against the receipts so far. It steers the run, and is not a check."""
-        target, bounds = accounting.compute_average(self.book.compute_remainder()), self.projection.bounds
-        distances = accounting.compute_worst_distances(estimates, target, bounds)
-        return float(accounting.divide_norms(distances, target, bounds).max())
+    def compute_error(self, estimates: Sequence[Float64Array]) -> float:
+        """Return the worst tensor's error against the receipts so far, or else against the mean of `estimates`.
+
+        It steers the run, and is not a check.
+        """
+        target = self.book.contributed.compute_average()
+        if estimates and not self.scenario.has_exact_target:
+            target = np.mean(estimates, axis=0)
+        return accounting.compute_worst_error(estimates, target, self.projection.bounds)
 
     def read_cpu_increase_ms(self, index: int) -> int:
         """Return the CPU time of the peer's process since the last call for any peer of that process."""

@@ -161,7 +161,7 @@ class Checks(_Table):
     lazy_sampling: bool = False
     # Larger tensors are recorded as this many random signed sums; see `projection`.
     projection_size: PositiveInt = 256
-    # Whether to check the audit too. Its input adds up to about 7 kB per peer to a summary.
+    # Whether to check the audit too. Its input adds a report for each peer to a summary.
     audit: bool = True
     # Whether to audit a small swarm during the run too, at a cost in its CPU time.
     running_audit: bool = True
@@ -203,6 +203,21 @@ class Scenario(_Table):
     @property
     def has_publish(self) -> bool:
         return any(fault.action == "publish" for fault in self.faults)
+
+    @property
+    def is_training(self) -> bool:
+        return self.load.workload == TRAINING_WORKLOAD_NAME
+
+    @property
+    def has_exact_target(self) -> bool:
+        """Whether receipts define the target. They do not show a merge of training branches after a fault."""
+        return not (self.is_training and (self.faults or self.churn.fraction_per_hour))
+
+    @functools.cached_property
+    def needs_final_receipts(self) -> bool:
+        """Whether clients ask when each update is final: for a step's real scale, or because a disk may be lost."""
+        loses_disks = any(fault.action in ("destroy", "empty_disk", "backup", "restore") for fault in self.faults)
+        return self.is_training or loses_disks or self.churn.fraction_per_hour * self.churn.destroyed_fraction > 0
 
     def describe_late_start(self, ready_time_s: float) -> str:
         """Return a warning if a machine whose peers had joined at `ready_time_s` missed some of the load."""

@@ -9,7 +9,7 @@ import dataclasses
 import logging
 import time
 from collections.abc import Sequence
-from concurrent.futures import Future, ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor, wait
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,7 +25,7 @@ from pushsum.testing.scenarios import in_process_load
 from pushsum.testing.scenarios.actions import EXCLUSIVE_ACTIONS, THREAD_COUNT, ActionPerformer
 from pushsum.testing.scenarios.connectivity import Connectivity
 from pushsum.testing.scenarios.context import RunContext
-from pushsum.testing.scenarios.definition import TRAINING_WORKLOAD_NAME, Scenario
+from pushsum.testing.scenarios.definition import Scenario
 from pushsum.testing.scenarios.lazy_sampling import sample_lazily
 from pushsum.testing.scenarios.monitor import ProgressCallback, monitor_cluster
 from pushsum.testing.scenarios.schedule import Event, assign_device_options, build_schedule
@@ -37,6 +37,7 @@ _logger = logging.getLogger(__name__)
 _ACTION_THREAD_COUNT = 256
 # The key under which partitions and heals queue, as other actions do under their peer's index.
 _NETWORK_QUEUE = -1
+_DEPARTURES = ("leave", "destroy")
 
 
 @dataclass(frozen=True, slots=True)
@@ -77,7 +78,7 @@ def run_scenario(
     options = assign_device_options(scenario, total_peer_count)
     load = scenario.load
     sizes = scenario.peer_count, load.parameter_count, scenario.seed
-    is_training = load.workload == TRAINING_WORKLOAD_NAME
+    is_training = scenario.is_training
     workload = workload or (TrainingWorkload(*sizes) if is_training else create_workload(load.workload, *sizes))
     session_class = TrainingSession if is_training else InProcessSession if load.in_process else PeerSession
     projection = Projection(workload.get_model(0), scenario.checks.projection_size)
@@ -86,6 +87,7 @@ def run_scenario(
         machine_index=machine.index,
         machine_count=machine.count,
         bounds=projection.bounds,
+        stripe_bounds=projection.stripe_bounds,
         published_model=projection.project_tensors(workload.get_model(0)) if scenario.has_publish else None,
     )
     is_resumed = _check_previous_run(started, history_path, data_directory)
@@ -225,6 +227,8 @@ class _Run:
             _logger.info("starting %d peers", len(joining))
             for batch in (joining[:1], joining[1:]):
                 map_in_threads(self.performer.join_peer, batch, THREAD_COUNT)
+            if context.scenario.is_training and context.scenario.has_exact_target:
+                self._wait_for_averaged_joins(joining)
             now = time.time()
             context.start_unix_time = self._machine.start_unix_time or now
             ready_time_s = now - context.start_unix_time
@@ -233,6 +237,21 @@ class _Run:
                 _logger.warning("warning: this machine %s", warning)
         _logger.info("peers are running at %.1f s", context.get_time_s())
         self._sleep_until(0.0)
+
+    def _wait_for_averaged_joins(self, sessions: Sequence[PeerSession]) -> None:
+        """Wait up to `convergence_rounds` until each of `sessions` averages over the weight of all of them.
+
+        A step's scale is relative to the weight that its author averages over, and the target uses the whole weight.
+        """
+        scenario = self._context.scenario
+        period_s = scenario.settings.round_period_s
+        deadline = time.monotonic() + scenario.checks.convergence_rounds * period_s
+        for session in sessions:
+            while time.monotonic() < deadline:
+                report = session.client.get_ledger_report()
+                if len(report.joins) >= len(sessions) and min(report.stripe_weights) >= sum(report.joins.values()):
+                    break
+                time.sleep(period_s / 4)
 
     def _resume_clock(self, events: Sequence[Event]) -> None:
         """Give the restarted peers `convergence_rounds` before the next `expect_convergence`, then run the clock."""
@@ -254,6 +273,9 @@ class _Run:
         def perform_after(predecessors: list[Future[None]], event_index: int) -> None:
             for predecessor in predecessors:
                 predecessor.result()
+            if events[event_index].action in _DEPARTURES:
+                # A later join may have started meanwhile, and must not lose all of its seeds.
+                wait([each for each in join_futures if each.running()])
             self.performer.perform_event(event_index, events[event_index])
 
         executor = ThreadPoolExecutor(_ACTION_THREAD_COUNT)
@@ -269,7 +291,7 @@ class _Run:
                 queues = (_NETWORK_QUEUE,) if event.action in ("partition", "heal") else event.peers
                 predecessors = [last_futures[queue] for queue in queues if queue in last_futures]
                 # Departures that overtook slow joins could remove every peer, although the schedule never does.
-                if event.action in ("leave", "destroy"):
+                if event.action in _DEPARTURES:
                     predecessors += join_futures
                 future = executor.submit(perform_after, predecessors, event_index)
                 last_futures |= dict.fromkeys(queues, future)
@@ -304,7 +326,7 @@ class _Run:
         samples = [session.last_sample for session in running if session.is_quiet() and session.last_sample]
         if len(samples) < len(running) or not all(sample.is_current for sample in samples):
             return False
-        error = self._context.compute_error(sample.estimate for sample in samples)
+        error = self._context.compute_error([sample.estimate for sample in samples])
         return error <= self._context.scenario.checks.target_error
 
     def _sleep_until(self, time_s: float) -> None:

@@ -2,7 +2,7 @@
 
 import math
 import threading
-from collections import Counter
+from collections import Counter, deque
 from typing import Any
 
 from pushsum.base.arrays import Float64Array, Tensors
@@ -37,7 +37,9 @@ class PeerSession:
         self._scenario = scenario = context.scenario
         self._state_version = 0
         self._counters: Counter[str] = Counter()
-        self._sent_count = 0
+        self._sent_count = self._published_index = 0
+        # The acknowledged updates on the current disk that are not known to be final.
+        self._non_final_ids: deque[str] = deque()
         # The last update that went to the current disk, and whether it must be sent again.
         self._last_update_id: str | None = None
         self._must_retry = False
@@ -72,6 +74,7 @@ class PeerSession:
 
     def mark_disk_lost(self) -> None:
         self._last_update_id, self._must_retry = None, False
+        self._non_final_ids.clear()
 
     def is_quiet(self) -> bool:
         """Return whether the peer is down, or has acknowledged every update that it will get."""
@@ -79,6 +82,16 @@ class PeerSession:
 
     def fetch_estimate(self) -> Float64Array:
         return self._project_estimate(self.client.get_estimate())
+
+    def record_final_receipts(self) -> None:
+        """Record the receipts that have become final, in order."""
+        with self.update_lock:
+            while self._non_final_ids and self.state == "running":
+                receipt = self.client.get_receipt(self._non_final_ids[0])
+                if receipt is None or not receipt.is_final:
+                    return
+                self._context.append_records(history.UpdateFinalized(peer=self.index, receipt=receipt))
+                self._non_final_ids.popleft()
 
     def read_counter(self, name: str) -> int:
         return self.client.get_status().counters.get(name, 0)
@@ -113,6 +126,7 @@ class PeerSession:
                     self._next_sample_s = (context.get_time_s() // period_s + 1) * period_s
                     if not (is_lazy and self.last_sample):
                         self.take_sample()
+                    self.record_final_receipts()
             except PeerUnavailableError:
                 # A fault from outside may cause this. The runner notices a process that has exited.
                 pass
@@ -146,9 +160,10 @@ class PeerSession:
         return sample
 
     def _create_sample(self, time_s: float, estimate: Estimate, status: Status) -> history.Sampled:
-        # The counters in microseconds are latency percentiles, not totals.
-        totals = Counter({name: count for name, count in status.counters.items() if not name.endswith("_us")})
+        totals = Counter(status.counters)
         increases, self._counters = totals - self._counters, totals
+        increases["updates_published"] = max(0, status.mixed_update_index - self._published_index)
+        self._published_index = status.mixed_update_index
         self.last_sample = history.Sampled(
             time_s=time_s,
             peer=self.index,
@@ -159,7 +174,6 @@ class PeerSession:
             connection_count=status.connection_count,
             rounds_since_mix=status.rounds_since_mix,
             has_partner=self._context.connectivity.has_partner(self.index),
-            latencies_s={name[:-3]: count / 1e6 for name, count in status.counters.items() if name not in totals},
         )
         return self.last_sample
 
@@ -203,13 +217,17 @@ class PeerSession:
     def _create_update_record(self, update_id: str, delta: Tensors) -> history.UpdateSent:
         self.mark_update_sent(update_id)
         projected = self._context.projection.project_tensors(delta)
-        return history.UpdateSent(peer=self.index, update_id=update_id, delta=projected)
+        return history.UpdateSent(
+            peer=self.index, update_id=update_id, delta=projected, is_step=self._scenario.is_training
+        )
 
     def _record_receipt(self, receipt: Receipt, latency_s: float = 0.0) -> None:
         time_s = self._context.get_time_s()
         record = history.UpdateAcknowledged(time_s=time_s, peer=self.index, receipt=receipt, latency_s=latency_s)
         self._context.append_records(record)
         self._must_retry = False
+        if self._scenario.needs_final_receipts and receipt.update_id not in self._non_final_ids:
+            self._non_final_ids.append(receipt.update_id)
 
 
 class InProcessSession(PeerSession):

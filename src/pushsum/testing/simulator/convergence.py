@@ -8,26 +8,26 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
-import numpy as np
-
+from pushsum.accounts.layout import choose_stripe_count
 from pushsum.errors import InvalidInputError
-from pushsum.ledger.state import STATE_SERIALIZER
 from pushsum.settings import SwarmSettings
-from pushsum.tensors.stripes import choose_stripe_count
+from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.testing.simulator.faults import FaultSchedule
 from pushsum.testing.simulator.generation_switch import measure_switch
 from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
-from pushsum.testing.simulator.swarm_checks import measure_errors
+from pushsum.testing.simulator.swarm_checks import measure_worst_errors
 from pushsum.testing.simulator.tracking import measure_tracking
 from pushsum.testing.simulator.traffic import TRAFFIC_KINDS, count_bytes_sent
 from pushsum.testing.workloads import create_workload
+from pushsum.wire.messages.calls import CHUNK_SIZE_BYTES
 
 _STATE_SAMPLE_COUNT = 100
+_MIN_CHUNK_SIZE_BYTES = 256
 # Each simulated value takes about 40 bytes of memory.
 _MAX_VALUE_COUNT, _DEFAULT_VALUE_COUNT = 1_000_000_000, 200_000_000
-# With 32 stripes, most segments are then long enough to be rounded as those of a full-size model are.
+# With 8 stripes, most segments are then long enough to be rounded as those of a full-size model are.
 _DEFAULT_PARAMETER_COUNT = 65_536
 # About the duration of a sync on a phone, during which a real peer collects its next batch.
 _MAX_BATCH_DELAY_ROUNDS = 0.002
@@ -107,7 +107,7 @@ class ConvergenceResult:
     worst_tensor_rounds: int | None
     # The whole model's error after each round.
     errors: list[float]
-    # Shares sent, in units of one for each stripe.
+    # Uploads, in units of one for each stripe.
     pushes_per_peer: float
     # Model data scaled to `full_parameter_count`, plus all other serialized messages; no TCP or TLS overhead.
     median_bytes_sent: float
@@ -153,7 +153,9 @@ def create_swarm(config: ConvergenceConfig) -> Swarm:
         config.link_bits_per_s / 8, config.round_trip_s, period_s / 10, config.full_parameter_count / size
     )
     stripe_count = min(size, choose_stripe_count(config.full_parameter_count))
-    swarm_config = SwarmConfig(config.settings, links, stripe_count, None, _MAX_BATCH_DELAY_ROUNDS * period_s)
+    chunk_size_bytes = min(CHUNK_SIZE_BYTES, max(_MIN_CHUNK_SIZE_BYTES, round(CHUNK_SIZE_BYTES / links.model_scale)))
+    max_batch_delay_s = _MAX_BATCH_DELAY_ROUNDS * period_s
+    swarm_config = SwarmConfig(config.settings, links, stripe_count, None, max_batch_delay_s, chunk_size_bytes)
     swarm = Swarm(swarm_config, workload, Scheduler())
     listeners: list[str] = []
     for index in range(config.peer_count + math.ceil(2 * _get_churn_rate(config) * config.churn_rounds)):
@@ -193,22 +195,22 @@ def measure_convergence(
         swarm.run_rounds(1)
         if not (errors and errors[-1] <= config.target_error):
             growth, round_count = list(_read_counters(swarm, start).values()), len(errors) + 1
-        total = swarm.oracle.compute_total(swarm.oracle.list_live())
-        states = [device.state for device in swarm.devices.values() if device.state]
-        error, tensor_error = np.max([measure_errors(swarm, each.holding.estimate, total) for each in states], axis=0)
+        error, tensor_error = measure_worst_errors(swarm)
         errors.append(float(error))
         tensor_errors.append(float(tensor_error))
         on_round(len(errors), error)
     totals, peer_rounds = sum(growth, Counter[str]()), len(growth) * round_count
     with_churn = sum(_read_counters(swarm, before_churn).values(), Counter[str]())
     bytes_sent = [count_bytes_sent(counters) for counters in growth]
+    states = [device.state for device in swarm.devices.values() if device.state]
+    serializer = SHARE_FORMAT.snapshot_serializer
     sample = states[:: max(1, len(states) // _STATE_SAMPLE_COUNT)]
     return ConvergenceResult(
         peer_count=len(growth),
         rounds=_count_rounds(errors, config.target_error),
         worst_tensor_rounds=_count_rounds(tensor_errors, config.target_error),
         errors=errors,
-        pushes_per_peer=totals["shares_sent"] / swarm.config.stripe_count / len(growth),
+        pushes_per_peer=totals["uploads"] / swarm.config.stripe_count / len(growth),
         median_bytes_sent=statistics.median(bytes_sent),
         mean_bytes_sent=statistics.fmean(bytes_sent),
         busiest_bytes_sent=max(bytes_sent),
@@ -219,7 +221,7 @@ def measure_convergence(
         syncs_per_peer_round=totals["syncs"] / peer_rounds,
         cpu_ms_per_peer_round=1e3 * (time.process_time() - start_cpu_s) / len(growth) / len(errors),
         dead_dial_fraction=with_churn["dead_dials"] / max(with_churn["dials"], 1),
-        mean_state_bytes=statistics.fmean(sum(map(len, STATE_SERIALIZER.encode(state))) for state in sample),
+        mean_state_bytes=statistics.fmean(sum(map(len, serializer.encode(state))) for state in sample),
         counters={name: count / len(growth) for name, count in sorted(totals.items())},
         tracking=measure_tracking(swarm, config.tracking_rounds),
         generation_switch=measure_switch(swarm, config.max_rounds) if config.switch_generation else {},

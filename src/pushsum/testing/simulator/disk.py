@@ -5,6 +5,7 @@ may survive power loss, and a failed sync leaves its sectors readable but never 
 """
 
 import errno
+import itertools
 import os
 import random
 from collections.abc import Callable, Sequence
@@ -15,6 +16,8 @@ from pushsum.errors import DirectoryInUseError
 from pushsum.storage.files import File, OpenMode
 
 SECTOR_SIZE = 512
+# Shared by all disks, so that no copy of a file has the number of its original.
+_inode_numbers = itertools.count()
 
 
 @dataclass(slots=True)
@@ -22,6 +25,7 @@ class _Inode:
     cached: bytearray = field(default_factory=bytearray)
     durable: bytearray = field(default_factory=bytearray)
     dirty_sectors: set[int] = field(default_factory=set)
+    number: int = field(default_factory=lambda: next(_inode_numbers))
 
     def write(self, offset: int, data: Buffer) -> None:
         _resize(self.cached, max(len(self.cached), offset))
@@ -52,6 +56,14 @@ class SimulatedDisk:
     def get_contents(self) -> dict[str, bytes]:
         """Return what a backup would copy now."""
         return {name: bytes(inode.cached) for name, inode in self._inodes.items()}
+
+    def get_inode_numbers(self) -> dict[str, int]:
+        return {name: inode.number for name, inode in self._inodes.items()}
+
+    def set_inode_numbers(self, numbers: dict[str, int]) -> None:
+        """Give files the identities that they had on another disk, as a snapshot of a whole file system does."""
+        for name, number in numbers.items():
+            self._inodes[name].number = number
 
     def lose_power(self) -> None:
         """Keep a random part of the unsynced changes, and release the lock."""
@@ -91,6 +103,10 @@ class SimulatedDisk:
     def rename_file(self, source_name: str, destination_name: str) -> None:
         self._change_directory("rename", {destination_name: self._inodes[source_name], source_name: None})
 
+    def get_file_identity(self, name: str) -> str:
+        # The fixed width keeps file sizes, and so a seed's faults, independent of earlier simulations.
+        return f"{self._inodes[name].number:016x}"
+
     def delete_file(self, name: str) -> None:
         self._change_directory("delete", {name: None})
 
@@ -103,6 +119,27 @@ class SimulatedDisk:
         self.before_operation(operation)
         _apply_change(self._inodes, change)
         self._directory_changes.append(change)
+
+
+class MemoryArchive(dict[str, Buffer]):
+    """The blobs of a device without a disk."""
+
+    def save_blob(self, name: str, parts: list[Buffer]) -> None:
+        self[name] = bytearray().join(parts)
+
+    def load_blob(self, name: str) -> Buffer:
+        return self[name]
+
+    def can_save_blob(self, size_bytes: int) -> bool:
+        return True
+
+    def get_blob_identity(self, name: str) -> str | None:
+        """These blobs are no files, and so have no identity."""
+        return None
+
+    def retain_blobs(self, names: set[str]) -> None:
+        for name in self.keys() - names:
+            del self[name]
 
 
 class _SimulatedFile:

@@ -1,4 +1,4 @@
-"""Runs seeds: each draws a swarm, injects random faults, heals it, and checks every promise."""
+"""Runs seeds: each draws a swarm, injects faults, heals it, and checks every promise."""
 
 import functools
 import logging
@@ -13,127 +13,162 @@ from dataclasses import dataclass, replace
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.testing.simulator.faults import FAULTS, FaultSchedule
-from pushsum.testing.simulator.history import PromiseViolationError
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
 from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
-from pushsum.testing.simulator.settled_faults import SETTLED_FAULTS, has_joined_weight
+from pushsum.testing.simulator.schedules import FIRST_SEED_NAME, SCHEDULES
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import (
-    accept_own_average,
+    NotConvergedError,
     check_audit,
     complete_handover,
-    compute_broadcast_rounds,
     wait_for_convergence,
-    wait_for_publication,
+    wait_for_held_updates,
 )
 from pushsum.testing.simulator.topology import assign_address_families, block_random_pairs
+from pushsum.testing.simulator.violations import PromiseViolationError, require
+from pushsum.wire.messages.calls import CHUNK_SIZE_BYTES
 
-# These remove routes between hosts, and last until a later phase removes the first seed.
+# These remove routes between hosts, and last until a later phase stops the first seed or splits the swarm.
 _ROUTE_FAULT_NAMES = ("address_families", "blocked_pairs")
-FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SETTLED_FAULTS)
+FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SCHEDULES)
 _ROUTE_FAULT_PROBABILITY = 0.1
 _PROTOCOL_LOGGER = logging.getLogger("pushsum")
 _FAULT_WEIGHTS = {
-    "update": 6,
-    "crash": 5,
-    "power_loss": 2,
-    "role_failure": 3,
+    "update": 8,
+    "crash": 4,
+    "role_failure": 4,
+    "partition": 2,
     "uninstall": 0.5,
     "lost_disk": 0.5,
     "generation": 0.5,
+    "swarm_restart": 0.3,
+    "mass_suspend": 0.5,
 }
-_FAULT_WEIGHTS |= {"swarm_restart": 0.3, "mass_suspend": 0.5, "training": 0.5}
-_FIRST_SEED_NAME = "host0"
+# The fraction of the seeds with random faults that have this one, if it is not a half.
+_FAULT_PROBABILITIES = {"update": 1.0, "generation": 0.15, "snapshot_restore": 0.1}
+# If fewer faults are chosen, each seed injects each at least once, and at equal rates.
+_MIN_MIXTURE_COUNT = 4
 _LINK_BYTES_PER_ROUND = 25e6
 _SHORTEST_MAPPING_LIFETIME_S = 30.0
+# With batches of 3, the last two have several holders.
+_PEER_COUNTS = (1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 8, 13)
 # More hosts than a view holds. Such a seed costs as much as dozens of others.
 _LARGE_PEER_COUNT, _LARGE_SWARM_PROBABILITY = 38, 0.005
-# Longer than the faults last, so that weight counts as departed only if it is.
-_DEPARTURE_TIMEOUT_ROUNDS = 60
-# What a slow phone needs to send one float64 stripe of 5M parameters to a group of 32.
+_MARKER_COUNT = 128
+# At this scale, a model with the large tensor occupies a link as one of 2M parameters does.
+_MODEL_SCALE, _LARGE_TENSOR_SIZE = 128, 16_000
+# The time in which the fastest public peer can send one stripe, as float64, to every other host.
 _MAX_BROADCAST_ROUNDS = 16
 
 
 @dataclass(frozen=True, slots=True)
 class SeedResult:
     seed: int
-    # The details of each failed check, or of an unexpected exception under its type's name. Empty if the seed passed.
+    # The details of the failed check, or of an unexpected exception under its type's name. Empty if the seed passed.
     failures: dict[str, str]
-    # How often each fault was injected and each kind of record was logged, and the run's length.
+    # How often each fault was injected and each known limit occurred, and the run's length.
     counters: dict[str, int]
 
 
 def run_seed(
-    seed: int, fault_names: Collection[str] = FAULT_NAMES, trace: Callable[[str], None] | None = None
+    seed: int,
+    fault_names: Collection[str] = FAULT_NAMES,
+    trace: Callable[[str], None] | None = None,
+    mixing: str = "auto",
 ) -> SeedResult:
-    """Simulate one seed with a random subset of `fault_names`. Equal arguments give an identical run."""
-    swarm = _draw_swarm(seed, Scheduler(trace))
+    """Simulate one seed with one schedule or a random subset of `fault_names`. Equal arguments give an equal run."""
+    rng = random.Random(seed)
+    schedule_name = _draw_schedule_name(rng, fault_names)
+    swarm = _draw_swarm(seed, rng, Scheduler(trace), mixing, may_hold=schedule_name is None)
+    faults = FaultSchedule(swarm, step_fraction=rng.choice((0, 0, 0, 0, 0 if _holds_updates(swarm) else 0.5)))
     failures: dict[str, str] = {}
-    schedule, swarm.oracle.violations = FaultSchedule(swarm), failures
     # Simulated peers warn of the faults that the search itself injects.
     previous_level = _PROTOCOL_LOGGER.level
     _PROTOCOL_LOGGER.setLevel(logging.CRITICAL)
     try:
-        _schedule_route_faults(swarm, schedule.counts, fault_names)
-        _add_peers(swarm)
-        _inject_faults(swarm, schedule, fault_names)
-        schedule.heal_swarm()
-        _limit_model_scale(swarm)
-        _check_healed_swarm(swarm, schedule.counts)
-        _run_settled_faults(swarm, schedule.counts, fault_names)
+        if schedule_name is None:
+            is_large = rng.random() < _LARGE_SWARM_PROBABILITY
+            _schedule_route_faults(swarm, faults.counts, fault_names)
+            _add_peers(swarm, _LARGE_PEER_COUNT if is_large else rng.choice(_PEER_COUNTS))
+            # The oracle reads exact coefficients in a trained swarm only if all joins precede the first step.
+            if faults.step_fraction and rng.random() < 0.6:
+                wait_for_convergence(swarm)
+            _inject_random_faults(swarm, faults, fault_names)
+        else:
+            swarm.scheduler.log_event("swarm", "schedule", schedule_name)
+            faults.counts[schedule_name] += 1
+            _add_peers(swarm, rng.choice(SCHEDULES[schedule_name].peer_counts))
+            SCHEDULES[schedule_name].run(swarm, faults)
+        _check_recovery_from_faults(swarm, faults)
     except PromiseViolationError as violation:
-        swarm.oracle.report_violation(violation)
+        swarm.scheduler.log_event("VIOLATION", violation)
+        if _is_reported_fork(swarm, faults, violation):
+            faults.counts["limit_account_forked_by_snapshot_restore"] += 1
+        else:
+            failures[violation.promise] = f"at {swarm.scheduler.now:.4f} s: {violation}"
     except Exception as error:
         failures[type(error).__name__] = "".join(traceback.format_exception(error, limit=-4))
     finally:
         _PROTOCOL_LOGGER.setLevel(previous_level)
-    counters = {**schedule.counts, **swarm.oracle.record_counts, "events": swarm.scheduler.event_count}
-    return SeedResult(seed, failures, counters)
+    oracle_counts = swarm.oracle.counts if swarm.oracle else {}
+    return SeedResult(seed, failures, {**+faults.counts, **oracle_counts, "events": swarm.scheduler.event_count})
 
 
-def run_seeds(seeds: range, job_count: int, fault_names: Collection[str] = FAULT_NAMES) -> Iterator[SeedResult]:
+def run_seeds(
+    seeds: range, job_count: int, fault_names: Collection[str] = FAULT_NAMES, mixing: str = "auto"
+) -> Iterator[SeedResult]:
     """Yield the result of each seed, in order, from `job_count` processes."""
     with multiprocessing.get_context("spawn").Pool(job_count) as pool:
-        yield from pool.imap(functools.partial(run_seed, fault_names=fault_names), seeds)
+        yield from pool.imap(functools.partial(run_seed, fault_names=fault_names, mixing=mixing), seeds)
 
 
-def _draw_swarm(seed: int, scheduler: Scheduler) -> Swarm:
-    rng = random.Random(seed)
-    period_s, stripe_count = rng.choice((0.5, 10.0, 10.0)), rng.choice((1, 1, 2, 2, 3, 5))
+def _draw_schedule_name(rng: random.Random, fault_names: Collection[str]) -> str | None:
+    """Return None for random faults."""
+    weights: dict[str | None, float] = {key: each.probability for key, each in SCHEDULES.items() if key in fault_names}
+    if set(fault_names) - SCHEDULES.keys():
+        weights[None] = 1 - sum(weights.values())
+    return rng.choices(list(weights), list(weights.values()))[0]
+
+
+def _draw_swarm(seed: int, rng: random.Random, scheduler: Scheduler, mixing: str, *, may_hold: bool) -> Swarm:
+    period_s, stripe_count = rng.choice((0.5, 10.0, 10.0)), rng.choice((1, 1, 1, 2, 2, 3))
+    is_masked = rng.random() < 0.6
+    holds_updates = rng.random() < 0.2 and may_hold and is_masked and mixing != "pairs"
     settings = SwarmSettings(
         round_period_s=period_s,
-        staleness_limit_rounds=rng.choice((6, 6, 12, 40, 40)),
-        departure_timeout_s=_DEPARTURE_TIMEOUT_ROUNDS * period_s,
-        agreement_tolerance=rng.choice((SwarmSettings().agreement_tolerance,) * 3 + (1e-5, 1e-9)),
-        budget_bytes_per_parameter=rng.choice((1.0, 100.0)),
-        share_encoding=rng.choice(("lattice",) * 5 + ("float32",)),
-        mixing=rng.choice(("groups",) * 7 + ("pairs",)),
-        group_size=rng.choice((3, 3, 4, 5, 48)),
-        upload_mode="masked" if seed % 4 else "plain",
-        min_aggregation_count=3 if seed % 3 else 8,
+        staleness_limit_rounds=rng.choice((6, 12, 40, 40)),
+        agreement_tolerance=rng.choice((SwarmSettings().agreement_tolerance,) * 3 + (1e-5,)),
+        mixing=mixing,
+        upload_mode="masked" if is_masked else "plain",
+        min_aggregation_count=rng.choice((3, 3, 3 if holds_updates else 8)),
+        small_batch_policy="hold" if holds_updates else "upload",
     )
-    # Tensors of up to 64 values are exact, and segments of over 1,024 are rounded coarsely. 9,000 need parity coding.
-    sizes = {f"tensor{index}": rng.choice((1, 3, 16, 70, 300, 300)) for index in range(rng.randint(1, 2))}
-    if rng.random() < 0.35:
-        sizes["large"] = rng.choice((1200,) * 9 + (9000,)) * stripe_count
-    workload = MarkedWorkload(sizes, rng.choice(("float32", "float64")), rng.choice((1, 10, 1000)), seed)
-    # The uncompressed model takes this many rounds on a fast link.
-    model_scale = rng.choice((0.001, 0.05, 0.5)) * _LINK_BYTES_PER_ROUND / (8 * workload.parameter_count)
-    round_trip_s = period_s * rng.choice((0.005, 0.005, 0.03))
-    links = LinkModel(_LINK_BYTES_PER_ROUND / period_s, round_trip_s, 0.1 * period_s, max(1.0, model_scale))
-    policy = SnapshotPolicy(rng.choice((0.5, 2.0, 8.0)), min_log_bytes=0)
+    # Tensors of up to 64 values are nearly exact, and larger ones are rounded.
+    sizes = {f"tensor{index}": rng.choice((1, 3, 70, 300, 1200)) for index in range(rng.randint(1, 2))}
+    if is_large := rng.random() < 0.08:
+        sizes["large"] = _LARGE_TENSOR_SIZE // max(1, stripe_count - 1)
+    dtype, weight_ratio = rng.choice(("float32", "float64")), rng.choice((1, 10, 10 if holds_updates else 1000))
+    # The updates that fill held batches need markers too.
+    marker_count = _MARKER_COUNT * (3 if holds_updates else 1)
+    workload = MarkedWorkload(sizes, dtype, weight_ratio, seed, stripe_count=stripe_count, marker_count=marker_count)
+    model_scale = _MODEL_SCALE if is_large or rng.random() < 0.4 else 1
+    links = LinkModel(
+        _LINK_BYTES_PER_ROUND / period_s,
+        round_trip_s=period_s * rng.choice((0.005, 0.005, 0.03)),
+        progress_interval_s=0.1 * period_s,
+        model_scale=model_scale,
+        mapping_lifetime_s=rng.choice((_SHORTEST_MAPPING_LIFETIME_S, math.inf)),
+    )
+    policy = SnapshotPolicy(rng.choice((0.5, 2.0)), min_log_bytes=0)
     max_batch_delay_s = rng.choice((0.0, 0.003, 0.01)) * period_s
-    links = replace(links, mapping_lifetime_s=rng.choice((_SHORTEST_MAPPING_LIFETIME_S, math.inf)))
-    config = SwarmConfig(settings, links, stripe_count, policy, max_batch_delay_s)
+    config = SwarmConfig(settings, links, stripe_count, policy, max_batch_delay_s, CHUNK_SIZE_BYTES // model_scale)
     return Swarm(config, workload, scheduler)
 
 
-def _add_peers(swarm: Swarm) -> None:
-    """The first host is always public, and is a seed of all others."""
+def _add_peers(swarm: Swarm, peer_count: int) -> None:
+    """Add two more hosts than peers. In a fifth of the seeds, one peer has most of the weight."""
     rng = swarm.rng
-    is_large = rng.random() < _LARGE_SWARM_PROBABILITY
-    peer_count = _LARGE_PEER_COUNT if is_large else rng.choice((1, 2, 2, 3, 3, 4, 4, 5, 6, 8))
     # The staleness limit must span several periods of the slowest peer.
     slow_fraction = rng.choice((0, 0.3, 0.3, 1)) if swarm.config.settings.staleness_limit_rounds >= 40 else 0
     dial_only_fraction = rng.choice((0, 0, 0.5))
@@ -143,14 +178,29 @@ def _add_peers(swarm: Swarm) -> None:
     for index, name in enumerate(names):
         swarm.add_host(
             name,
-            [_FIRST_SEED_NAME, rng.choice(names)] if index or rng.random() < 0.5 else [],
+            [FIRST_SEED_NAME, rng.choice(names)] if index or rng.random() < 0.5 else [],
             is_dial_only=index > 0 and rng.random() < dial_only_fraction,
             slowdown=10.0 if rng.random() < slow_fraction else 1.0,
             nat_kind=rng.choice(nat_kinds) if index else "none",
         )
-    for name in names[:peer_count]:
-        swarm.add_peer(name)
-    swarm.run_rounds(rng.choice((0, 3)))
+    weights = [swarm.workload.get_weight(index) for index in range(peer_count)]
+    if rng.random() < 0.2 and not _holds_updates(swarm):
+        weights[rng.randrange(peer_count)] = rng.choice((2, 19)) * sum(weights)
+    for name, weight in zip(names, weights, strict=False):
+        swarm.add_peer(name, weight=weight)
+    _limit_model_scale(swarm)
+    swarm.run_rounds(rng.choice((0, 3, 6)))
+
+
+def _limit_model_scale(swarm: Swarm) -> None:
+    """If all public peers are slow, relaying one block could otherwise take most of the convergence limit."""
+    links, slowdown = (
+        swarm.network.links,
+        min(each.config.slowdown for each in swarm.devices.values() if each.config.is_public),
+    )
+    stripe_bytes = 8 * swarm.schema.size * links.model_scale / swarm.config.stripe_count
+    round_count = stripe_bytes * (len(swarm.hosts) - 1) * slowdown / _LINK_BYTES_PER_ROUND
+    swarm.network.links = replace(links, model_scale=links.model_scale * min(1, _MAX_BROADCAST_ROUNDS / round_count))
 
 
 def _schedule_route_faults(swarm: Swarm, counts: Counter[str], fault_names: Collection[str]) -> None:
@@ -161,9 +211,9 @@ def _schedule_route_faults(swarm: Swarm, counts: Counter[str], fault_names: Coll
     def remove_routes(name: str) -> None:
         counts[name] += 1
         if name == "address_families":
-            assign_address_families(swarm.network, rng, [_FIRST_SEED_NAME])
+            assign_address_families(swarm.network, rng, [FIRST_SEED_NAME])
         else:
-            block_random_pairs(swarm.network, rng, rng.choice((0.2, 0.5, 1.0)), [_FIRST_SEED_NAME])
+            block_random_pairs(swarm.network, rng, rng.choice((0.2, 0.5, 1.0)), [FIRST_SEED_NAME])
         versions = {each.name: sorted(each.ip_versions) for each in swarm.network.hosts.values()}
         swarm.scheduler.log_event("swarm", "inject", name, versions)
 
@@ -173,91 +223,123 @@ def _schedule_route_faults(swarm: Swarm, counts: Counter[str], fault_names: Coll
             swarm.scheduler.call_later(rng.choice((0, 4)) * rng.random() * swarm.period_s, remove_routes, name)
 
 
-def _inject_faults(swarm: Swarm, schedule: FaultSchedule, fault_names: Collection[str]) -> None:
+def _inject_random_faults(swarm: Swarm, faults: FaultSchedule, fault_names: Collection[str]) -> None:
     rng = swarm.rng
     # Leaving faults out lets the others reach states that a mixture of all would cut short.
     allowed = [name for name in FAULTS if name in fault_names] or ["update"]
-    names = [name for name in allowed if rng.random() < 0.5] or sorted(allowed)
+    names = (
+        allowed
+        if len(allowed) < _MIN_MIXTURE_COUNT
+        else [name for name in allowed if rng.random() < _FAULT_PROBABILITIES.get(name, 0.5)]
+    )
+    names = names or allowed
     swarm.scheduler.log_event("swarm", "faults", names)
     if "message_faults" in names:
-        schedule.inject_message_faults()
-    scale = rng.choice((0.7, 2, 5)) / sum(_FAULT_WEIGHTS.get(name, 1) for name in names)
+        faults.inject_message_faults()
+    weights = {name: _FAULT_WEIGHTS.get(name, 1) if len(allowed) >= _MIN_MIXTURE_COUNT else 1 for name in names}
+    scale = rng.choice((1, 2.5, 6)) / sum(weights.values())
     for _ in range(rng.randint(4, 20)):
-        schedule.run_faults({name: scale * _FAULT_WEIGHTS.get(name, 1) for name in names}, 1)
-        try:
-            # Until a copy of a disk has been detected, the audit cannot be right.
-            if not swarm.oracle.copy_count:
-                check_audit(swarm)
-        except PromiseViolationError as violation:
-            swarm.oracle.report_violation(PromiseViolationError("audit during faults", str(violation)))
+        faults.run_faults({name: scale * weight for name, weight in weights.items()}, 1)
+        check_audit(swarm)
+        _check_held_updates(swarm)
+        for name in names if len(allowed) < _MIN_MIXTURE_COUNT else ():
+            if not faults.counts[name]:
+                faults.apply_fault(name)
 
 
-def _limit_model_scale(swarm: Swarm) -> None:
-    """With few stripes and only slow owners, one publish could otherwise take most of the convergence limit."""
-    stripe_rounds, links = compute_broadcast_rounds(swarm) / swarm.config.stripe_count, swarm.network.links
-    swarm.network.links = replace(links, model_scale=links.model_scale * min(1, _MAX_BROADCAST_ROUNDS / stripe_rounds))
+def _holds_updates(swarm: Swarm) -> bool:
+    return swarm.config.settings.small_batch_policy == "hold"
 
 
-def _check_healed_swarm(swarm: Swarm, counts: Counter[str]) -> None:
-    def repair_swarm() -> None:
-        # Without it, the peers may have no address in common.
-        if _FIRST_SEED_NAME not in swarm.devices:
-            swarm.add_peer(_FIRST_SEED_NAME)
-        # The operator repeats a publish whose model has reached no surviving disk.
-        if all(
-            each.current.held.generation_number < len(swarm.oracle.generations) for each in swarm.oracle.list_live()
-        ):
-            swarm.install_generation(_FIRST_SEED_NAME)
+def _check_held_updates(swarm: Swarm) -> None:
+    for device in swarm.list_running() if _holds_updates(swarm) else ():
+        is_exposed = (status := device.get_status()) and status.counters.get("exposed_uploads")
+        # A leaver shows the updates that are not final to its successor.
+        require(
+            not is_exposed or device.history.has_begun_leave,
+            "hold",
+            f"{device.history.name} has uploaded an update to a small batch",
+        )
 
-    counts["healing_rounds"] = wait_for_convergence(swarm, before_round=repair_swarm)
-    wait_for_publication(swarm)
-    rng, names = swarm.rng, list(swarm.devices)
-    listeners = {name for name in names if swarm.hosts[name].is_public}
+
+def _check_recovery_from_faults(swarm: Swarm, faults: FaultSchedule) -> None:
+    """Converge without the stopped peers in half of the seeds, then with them, and then after one last fault."""
+    rng = swarm.rng
+    faults.end_faults()
+    if rng.random() < 0.5:
+        _wait_for_healed_swarm(swarm, faults)
+    faults.heal_swarm()
+    faults.counts["healing_rounds"] = _wait_for_healed_swarm(swarm, faults)
+    names = list(swarm.devices)
     epilogue = rng.choice(("long_partition", "final_suspend", "final_leave", None))
-    if epilogue is None or len(names) < 2 or swarm.oracle.compute_total(swarm.oracle.list_live()).weight <= 0:
+    # With "hold", a side or a handover may have to wait for a full batch.
+    if epilogue is None or len({each.history.client for each in swarm.devices.values()}) < 2 or _holds_updates(swarm):
         return
     rng.shuffle(names)
-    if epilogue == "long_partition" or _FIRST_SEED_NAME in names[:2]:
+    faults.counts[epilogue] += 1
+    swarm.scheduler.log_event("swarm", epilogue, names)
+    if epilogue == "long_partition" or FIRST_SEED_NAME in names[:2]:
         # That may take the only common neighbor from the peers that are checked.
         swarm.network.restore_routes()
-    counts[epilogue] += 1
-    swarm.scheduler.log_event("swarm", epilogue, names)
+    listeners = {name for name in names if swarm.hosts[name].is_public}
     if epilogue == "long_partition":
         count = rng.randrange(1, len(names))
         _check_long_partition(swarm, [names[:count], names[count:]], listeners)
     else:
-        if len(listeners - {names[0], names[1]}) > 0 and rng.random() < 0.5:
+        if listeners - {names[0], names[1]} and rng.random() < 0.5:
             swarm.submit_update(names[1])
             swarm.run_rounds(rng.random())
             swarm.destroy_disk(names[1])
-        # An update may have to wait for the departure timeout if weight is missing.
-        if has_joined_weight(swarm):
-            swarm.submit_update(names[0])
-        complete_handover(swarm, names[0], is_permanent=epilogue == "final_leave")
-    wait_for_convergence(swarm, before_round=repair_swarm)
+        swarm.submit_update(names[0])
+        # Copies of one disk are one member, and the last member cannot leave.
+        has_successor = len({each.history.client for each in swarm.devices.values()}) > 1
+        complete_handover(swarm, names[0], is_permanent=epilogue == "final_leave" and has_successor)
+    _wait_for_healed_swarm(swarm, faults)
 
 
-def _run_settled_faults(swarm: Swarm, counts: Counter[str], fault_names: Collection[str]) -> None:
-    """Each has its own random stream. It always runs if `fault_names` is a subset that includes it."""
-    for name, (run_fault, probability) in SETTLED_FAULTS.items():
-        rng = random.Random(f"{name} {swarm.workload.seed}")
-        if name in fault_names and (rng.random() < probability or set(fault_names) < set(FAULT_NAMES)):
-            swarm.scheduler.log_event("swarm", "inject", name)
-            counts[name if run_fault(swarm, rng) else f"{name}_skipped"] += 1
+def _wait_for_healed_swarm(swarm: Swarm, faults: FaultSchedule) -> int:
+    """Do what an operator would, and return the rounds until all running peers have converged."""
+    settings = swarm.config.settings
+    # Without it, the peers may have no address in common.
+    if FIRST_SEED_NAME in swarm.devices:
+        faults.restart_device(swarm.devices[FIRST_SEED_NAME])
+    else:
+        swarm.add_peer(FIRST_SEED_NAME)
+    holds_updates = _holds_updates(swarm)
+    # An adopter needs a peer that has joined, and a held batch needs authors that are not copies of one disk.
+    min_member_count = settings.min_aggregation_count if holds_updates else 1
+    while len({each.history.client for each in swarm.list_running() if each.history.has_joined}) < min_member_count:
+        swarm.add_host(name := f"host{len(swarm.hosts)}", [FIRST_SEED_NAME])
+        swarm.add_peer(name)
+
+    def prepare_round() -> None:
+        running = swarm.list_running()
+        # A generation is published again if its model has reached no running peer.
+        if all(each.state and each.state.generation_number < swarm.generation_number for each in running):
+            swarm.install_generation(FIRST_SEED_NAME)
+
+    round_count = (wait_for_held_updates if holds_updates else wait_for_convergence)(swarm, before_round=prepare_round)
+    _check_held_updates(swarm)
+    return round_count
 
 
 def _check_long_partition(swarm: Swarm, sides: list[list[str]], listeners: set[str]) -> None:
-    def accept_averages() -> None:
-        for side in () if is_healed else sides:
-            accept_own_average(swarm, side)
-
-    is_healed = False
+    """Each side takes an update and converges, if it has a public peer. An author may then be uninstalled."""
     swarm.network.set_partition(sides[0])
-    # The timeout of one side also runs while the other is being checked.
-    swarm.scheduler.call_later(swarm.config.settings.departure_timeout_s - swarm.period_s, accept_averages)
     for side in sides:
         swarm.submit_update(side[0])
+    for side in sides:
         if listeners.intersection(side):
             wait_for_convergence(swarm, side)
-    is_healed = True
+            if len(side) > 1 and swarm.rng.random() < 0.3:
+                swarm.destroy_disk(side[0])
     swarm.network.heal()
+
+
+def _is_reported_fork(swarm: Swarm, faults: FaultSchedule, violation: PromiseViolationError) -> bool:
+    """Return whether replicas have diverged after an undetectable restore, and a peer reports the forked account."""
+    has_diverged = isinstance(violation, NotConvergedError) or violation.promise in ("staleness", "final")
+    if not (has_diverged and faults.counts["snapshot_restore"]):
+        return False
+    statuses = [device.get_status() for device in swarm.list_running()]
+    return any(each.counters.get("account_forks") for each in statuses if each is not None)

@@ -20,7 +20,7 @@ def measure_switch(swarm: Swarm, max_rounds: int) -> dict[str, float]:
         swarm.run_rounds(_SAMPLE_ROUNDS)
         round_count += _SAMPLE_ROUNDS
         for name, device in list(swarm.devices.items()):
-            if name not in current_rounds and device.state and device.state.generation:
+            if name not in current_rounds and device.state and device.state.generation_number:
                 switch_rounds.setdefault(name, round_count)
                 if (status := device.get_status()) and status.is_current:
                     current_rounds[name] = round_count

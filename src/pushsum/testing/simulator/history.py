@@ -1,172 +1,83 @@
-"""The oracle's data: what each disk must hold, derived from what clients submitted and from the shares that moved."""
+"""What the simulated applications have submitted, and what their peers have acknowledged."""
 
 from dataclasses import dataclass, field, replace
-from fractions import Fraction
-from typing import NamedTuple
+
+import numpy as np
 
 from pushsum.base.arrays import Array, Float64Array
-from pushsum.ledger.channels import Channel
 from pushsum.results import Receipt
-
-UNITS_PER_WEIGHT = 2**64
-MASS_TOLERANCE = 1e-12
-# A share's channel, and its number on it.
-ShareId = tuple[Channel, int]
-
-
-class PromiseViolationError(Exception):
-    """The swarm broke a promise. `promise` names the check."""
-
-    def __init__(self, promise: str, details: str) -> None:
-        super().__init__(f"{promise}: {details}")
-        self.promise = promise
-
-
-def require(condition: object, promise: str, details: str) -> None:
-    if not condition:
-        raise PromiseViolationError(promise, details)
-
-
-class Generation(NamedTuple):
-    number: int
-    model: Float64Array
-
-
-@dataclass(slots=True)
-class Amount:
-    """Weight in units of 2**-64, and the mass `scale * mass` on the values from `offset` on."""
-
-    weight: int
-    mass: Float64Array
-    offset: int = 0
-    scale: float = 1.0
-    generation: Generation | None = None
-
-    @property
-    def generation_number(self) -> int:
-        return self.generation.number if self.generation else 0
-
-    def add(self, other: "Amount", sign: int = 1) -> "Amount":
-        """Add in place to this amount, which spans the whole model, and return it.
-
-        The sum is in the later generation, in which the other amount counts as its weight times the model.
-        """
-        if other.generation and self.generation_number < other.generation.number:
-            self.mass, self.generation = self.weight / UNITS_PER_WEIGHT * other.generation.model, other.generation
-        elif self.generation and other.generation_number < self.generation.number:
-            other = Amount(other.weight, self.generation.model, scale=other.weight / UNITS_PER_WEIGHT)
-        self.weight += sign * other.weight
-        self.mass[other.offset : other.offset + len(other.mass)] += (sign * other.scale) * other.mass
-        return self
-
-    def copy(self) -> "Amount":
-        return Amount(self.weight, self.mass.copy(), generation=self.generation)
 
 
 @dataclass(eq=False, slots=True)
 class Client:
-    """What one application joined with. Copies of its disk share this."""
+    """One application. All copies of its disk share it, and so never reuse an update id."""
 
     index: int
+    # The flat model that it joins with, unless it adopts an estimate.
     model: Array
     weight: float
-    updates: dict[str, Array] = field(default_factory=dict)
     update_count: int = 0
-    started_copy_count: int = 0
-
-    @property
-    def units(self) -> int:
-        return round(Fraction(self.weight) * UNITS_PER_WEIGHT)
 
 
-class Start(NamedTuple):
-    """One start of a peer, with what it would owe if its disk were an old copy."""
-
-    client: Client
-    incarnation: int
-    wall_time: int
-    change_count: int
-    owed: Amount
-    is_confirmed: bool = False
-    has_exact_mass: bool = True
-
-
-Chain = tuple[Start, ...]
-# For this disk (None) and each leaver before it (its last incarnation): the incarnation that first had an obligation.
-Holders = dict[int | None, int]
-
-
-@dataclass(slots=True)
-class Obligations:
-    """What a disk answers for, and passes to a successor when it leaves."""
-
-    # Committed shares that the incarnation addressed has not acknowledged.
-    outbox: set[ShareId] = field(default_factory=set)
-    # By receiver incarnation.
-    inboxes: dict[int, Holders] = field(default_factory=dict)
-    cursors: dict[Channel, int] = field(default_factory=dict)
-    # By the leaver's last incarnation.
-    liabilities: dict[int, tuple[Holders, Chain]] = field(default_factory=dict)
-    # The peers whose joins the disk must keep in the audit.
-    join_ids: frozenset[int] = frozenset()
-
-    def copy(self) -> "Obligations":
-        return Obligations({*self.outbox}, {**self.inboxes}, {**self.cursors}, {**self.liabilities}, self.join_ids)
-
-
-class CommittedShare(NamedTuple):
-    amount: Amount
-    committed_at: float
-    handover: Obligations | None
-
-
-def list_crediting_channels(channel: Channel) -> tuple[Channel, ...]:
-    """Return the channels whose cursors end the flight of a share on `channel`. A refund has its own."""
-    return (channel, channel.refund_channel) if channel.is_upload else (channel,)
-
-
-@dataclass(slots=True)
-class Version:
-    """What a disk must hold after one batch of records."""
-
-    held: Amount
-    has_joined: bool
-    # 0 stands for a directory with no state.
-    digest: int = 0
-    obligations: Obligations = field(default_factory=Obligations)
-    receipts: dict[str, Receipt] = field(default_factory=dict)
-    committed_counts: dict[Channel, int] = field(default_factory=dict)
-    # The incarnation and weight of each other member that a publish pays.
-    counted: tuple[tuple[int, int], ...] = ()
-    # The number of records that make one copy of a disk later than another.
-    change_count: int = 0
-    chain: Chain = ()
-    # The incarnations that were found to have resumed an old disk.
-    rollbacks: frozenset[tuple[Client, int]] = frozenset()
-    known_ids: frozenset[int] = frozenset()
-
-    @property
-    def peer_id(self) -> int | None:
-        return self.chain[0].incarnation if self.chain else None
-
-    def copy(self) -> "Version":
-        held, obligations = self.held.copy(), self.obligations.copy()
-        return replace(self, held=held, obligations=obligations, committed_counts={**self.committed_counts})
+@dataclass(frozen=True, slots=True, eq=False)
+class Update:
+    update_id: str
+    # Flat.
+    delta: Array
+    # None for a plain update.
+    step_weight: float | None = None
 
 
 @dataclass(eq=False, slots=True)
 class History:
-    """The versions that one disk may hold after a crash, from the last synced to the newest."""
+    """One disk, over all its runs."""
 
     name: str
     client: Client
-    versions: list[Version]
-    acknowledged_update_ids: set[str] = field(default_factory=set)
-    # The incarnations that have run on this very disk, and not on the one that it was copied from.
-    started_incarnations: set[int] = field(default_factory=set)
+    has_joined: bool = False
+    # By update id, in the order of their indexes.
+    receipts: dict[str, Receipt] = field(default_factory=dict)
+    # By update id, the updates whose calls a crash has left without an answer.
+    unanswered: dict[str, Update] = field(default_factory=dict)
+    # The last update that was acknowledged, which the application may retry.
+    last_update: Update | None = None
+    # Whether its last run ended within a batch, whose records the disk may or may not have.
+    was_interrupted: bool = False
     # False once the disk is destroyed or its peer has left.
     is_live: bool = True
+    has_begun_leave: bool = False
+    has_left: bool = False
+    # The disk that this one is a copy of.
+    source: "History | None" = None
 
-    @property
-    def current(self) -> Version:
-        return self.versions[-1]
+    def copy(self, name: str) -> "History":
+        """Return the history of a copy of the disk. Its application retries only acknowledged updates."""
+        return replace(self, name=name, receipts=dict(self.receipts), unanswered={}, is_live=True, source=self)
+
+
+class Target:
+    """The average that the receipts add up to, if no acknowledged join or plain update is lost. It omits steps."""
+
+    def __init__(self, size: int) -> None:
+        self.joined_weight = 0.0
+        # By generation number. A mass is relative to its generation's model.
+        self.models: list[Float64Array] = [np.zeros(size)]
+        self._masses: list[Float64Array] = [np.zeros(size)]
+
+    def add_generation(self, model: Array) -> None:
+        self.models.append(model.astype(np.float64))
+        self._masses.append(np.zeros(len(model)))
+
+    def add_join(self, client: Client, adopted: Array | None, generation_number: int) -> None:
+        """After generation 0, a join brings only its weight, unless it has `adopted` an estimate."""
+        self.joined_weight += client.weight
+        if adopted is not None or not generation_number:
+            model = client.model if adopted is None else adopted
+            self._masses[generation_number] += client.weight * (model - self.models[generation_number])
+
+    def add_update(self, delta: Array, weight: float, generation_number: int) -> None:
+        self._masses[generation_number] += np.multiply(delta, weight, dtype=np.float64)
+
+    def compute_average(self) -> Float64Array:
+        """Return the flat target of the last generation."""
+        return self.models[-1] + self._masses[-1] / self.joined_weight

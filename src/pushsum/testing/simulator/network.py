@@ -18,7 +18,6 @@ from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
 from pushsum.overlay.effects import Dial
 from pushsum.testing.simulator.processor import Processor
 from pushsum.testing.simulator.scheduler import Scheduler
-from pushsum.testing.simulator.traffic import list_payloads
 from pushsum.wire.messages import MESSAGE_SERIALIZER, Message
 
 # TCP and TLS 1.3 take one round trip each.
@@ -63,6 +62,8 @@ class Host:
     # The `bytes_per_s` for which those times were computed.
     control_bytes_per_s: float = 0.0
     counters: Counter[str] = field(default_factory=Counter)
+    # Including what it has relayed.
+    sent_byte_count: int = 0
     address_change_count: int = 0
     ip_versions: frozenset[int] = DUAL_STACK
     # With None, computing takes no time.
@@ -140,28 +141,46 @@ class LinkModel:
 
 
 class Network:
-    def __init__(self, scheduler: Scheduler, rng: random.Random, links: LinkModel) -> None:
+    def __init__(
+        self,
+        scheduler: Scheduler,
+        rng: random.Random,
+        links: LinkModel,
+        list_payloads: Callable[[Message], list[tuple[str, int]]],
+        size_sample_period: int = _SIZE_SAMPLE_PERIOD,
+    ) -> None:
+        """`list_payloads` returns the kind and size in bytes of the variable parts of a message.
+
+        All kinds but "control" are model data. Of the messages without any, one in `size_sample_period` of each type
+        is serialized.
+        """
+        self._list_payloads = list_payloads
+        self._size_sample_period = size_sample_period
         self.hosts: dict[str, Host] = {}
         self.faults: MessageFaults | None = None
         # Gets the sender's and the receiver's name and each message, and returns what to send instead, if anything.
         self.intercept: Callable[[str, str, Message], Message | None] | None = None
         # Gets the relay's name whenever model data starts to cross a tunnel.
         self.on_relayed_transfer: Callable[[str], None] | None = None
+        # Gets each message that is sent, with its scaled size in bytes.
+        self.on_send: Callable[[Socket, Message, int], None] | None = None
         self._scheduler = scheduler
         self._rng = rng
         self.links = links
         self._offline_names: set[str] = set()
         self._blocked_pairs: set[tuple[str, str]] = set()
-        self._side: frozenset[str] = frozenset()
+        # By host name. The hosts that are absent form the last side.
+        self._side_indexes: dict[str, int] = {}
         self._is_one_way = False
         self._stalled_sockets: list[Socket] = []
         self._message_counts: Counter[type] = Counter()
         self._control_sizes: dict[type, int] = {}
 
-    def set_partition(self, side: Collection[str], *, is_one_way: bool = False) -> None:
-        """Stall the traffic between the hosts in `side` and all others, or only what `side` sends."""
-        self._scheduler.log_event("network", "partition", side, f"is_one_way={is_one_way}")
-        self._side, self._is_one_way = frozenset(side), is_one_way
+    def set_partition(self, *sides: Collection[str], is_one_way: bool = False) -> None:
+        """Stall the traffic between `sides` and all other hosts, or only what a side sends to those after it."""
+        self._scheduler.log_event("network", "partition", *sides, f"is_one_way={is_one_way}")
+        self._side_indexes = {name: index for index, side in enumerate(sides, -len(sides)) for name in side}
+        self._is_one_way = is_one_way
         self.release_stalled()
 
     def set_offline(self, name: str, is_offline: bool) -> None:
@@ -221,14 +240,16 @@ class Network:
             if (replacement := self.intercept(socket.host.name, socket.remote_host.name, message)) is None:
                 return
             message = replacement
-        message_type, payloads, counters = type(message), list_payloads(message), socket.host.counters
+        message_type, payloads, counters = type(message), self._list_payloads(message), socket.host.counters
         self._message_counts[message_type] += 1
+        variable_size = sum(size for kind, size in payloads if kind == "control")
+        payloads = [each for each in payloads if each[0] != "control"]
         # Serializing is a large part of the run time. Control messages are immutable, so a sample gives their size.
-        if payloads or self._message_counts[message_type] % _SIZE_SAMPLE_PERIOD == 1:
+        if payloads or (self._message_counts[message_type] - 1) % self._size_sample_period == 0:
             data = bytearray().join(MESSAGE_SERIALIZER.encode(message))
             message = MESSAGE_SERIALIZER.decode(data)
-            self._control_sizes[message_type] = len(data) - sum(size for _, size in payloads)
-        size = control_size = self._control_sizes[message_type]
+            self._control_sizes[message_type] = len(data) - variable_size - sum(size for _, size in payloads)
+        size = control_size = self._control_sizes[message_type] + variable_size
         counters["messages"] += 1
         counters["control_bytes"] += control_size
         for kind, payload_size in payloads:
@@ -236,6 +257,10 @@ class Network:
             counters[f"{kind}_bytes"] += scaled_size
         for relay in socket.relays:
             relay.host.counters["relay_bytes"] += size
+        for sender in socket.list_senders():
+            sender.sent_byte_count += size
+        if self.on_send is not None:
+            self.on_send(socket, message, size)
         self._enqueue(socket, _Packet(message, size, size > control_size))
 
     def close(self, socket: Socket) -> None:
@@ -279,8 +304,8 @@ class Network:
             return True
         if not self.has_route(source, destination):
             return True
-        is_inside = source.name in self._side
-        return is_inside != (destination.name in self._side) and (is_inside or not self._is_one_way)
+        distance = self._side_indexes.get(destination.name, 0) - self._side_indexes.get(source.name, 0)
+        return distance > 0 if self._is_one_way else distance != 0
 
     def release_stalled(self) -> None:
         stalled_sockets, self._stalled_sockets = self._stalled_sockets, []

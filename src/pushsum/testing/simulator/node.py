@@ -4,27 +4,24 @@ import math
 import random
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Protocol, TypeVar
+from typing import Generic, Protocol, TypeVar
 
-from pushsum.base.documents import DocumentKind
-from pushsum.fleet.signed_settings import SignedSettings, decode_settings
-from pushsum.ledger.state import PeerState
+from pushsum.base.phases import Throttle
 from pushsum.network.events import Connected, Disconnected, FrameProgressed, MessageReceived, NetworkEvent
-from pushsum.node.core import PeerCore
-from pushsum.node.handover import Throttle
-from pushsum.overlay.effects import Archive, Dial
+from pushsum.overlay.effects import Dial
 from pushsum.peer.batch import BatchOutput, BatchProcessor, Call, RecordStore
+from pushsum.peer.core_protocol import Core
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.documents import SimulatedDocuments
-from pushsum.testing.simulator.history import require
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, Network, Socket, format_address
 from pushsum.testing.simulator.processor import BATCH_COST, HANDSHAKE_COST
 from pushsum.testing.simulator.scheduler import Scheduler
-from pushsum.testing.simulator.traffic import count_bytes_sent
+from pushsum.testing.simulator.violations import require
 from pushsum.wire.messages import Message
 
 T = TypeVar("T")
+CoreT = TypeVar("CoreT", bound=Core)
 # More timer batches than this within one round period are a busy loop.
 _MAX_WAKE_COUNT = 3000
 
@@ -50,6 +47,10 @@ class NodeConfig:
     slowdown: float = 1.0
 
     @property
+    def address(self) -> str | None:
+        return None if self.is_dial_only else format_address(self.host.name)
+
+    @property
     def is_public(self) -> bool:
         return not self.is_dial_only and self.host.nat_kind == "none"
 
@@ -61,12 +62,10 @@ class Supervisor(RecordStore, Protocol):
 
     def run_guarded(self, action: Callable[[], T]) -> T | None: ...
 
-    def observe_arrival(self, message: Message) -> None: ...
-
     def observe_send(self, message: Message) -> None: ...
 
 
-class Node:
+class Node(Generic[CoreT]):
     """Collects events into batches and performs their output, as `BatchLoop` does for a real peer."""
 
     def __init__(
@@ -74,13 +73,15 @@ class Node:
         world: World,
         config: NodeConfig,
         supervisor: Supervisor,
-        state: PeerState,
-        archive: Archive,
-        wall_time: float,
+        create_core: Callable[[random.Random, float], CoreT],
     ) -> None:
         self.sockets: dict[int, Socket] = {}
         self.is_running, self.is_paused = True, False
         self.throttle = Throttle.NONE
+        # On the node's clock, when a batch last had a message or a part of one.
+        self.received_at = -math.inf
+        # Calls that every batch polls until they have finished.
+        self.pending_calls: list[Call] = []
         self._world, self._scheduler, self._host, self._supervisor = world, world.scheduler, config.host, supervisor
         self._monotonic_offset_s = world.rng.uniform(0, 360_000)
         self._events: list[NetworkEvent] = []
@@ -91,21 +92,9 @@ class Node:
         self._pending_cost = 0
         # While the processor does it, the callbacks that wait for that batch.
         self._after_batch: list[Callable[[], object]] | None = None
-        self._earlier_byte_count = count_bytes_sent(config.host.counters)
-        document = supervisor.documents.newest.get(DocumentKind.SETTINGS)
-        settings = decode_settings(document) if document else SignedSettings(0, world.settings)
+        self._earlier_byte_count = config.host.sent_byte_count
         round_phase = world.rng.random()
-        self.core = PeerCore(
-            state,
-            settings.swarm,
-            archive,
-            settings_version=settings.version,
-            address=None if config.is_dial_only else format_address(config.host.name),
-            seeds=config.seeds,
-            rng=random.Random(world.rng.getrandbits(64)),
-            now=self.now,
-            wall_time=wall_time,
-        )
+        self.core = create_core(random.Random(world.rng.getrandbits(64)), self.now)
         self._processor = BatchProcessor(
             self.core, supervisor, supervisor.documents, config.slowdown, round_phase, self.now
         )
@@ -138,7 +127,7 @@ class Node:
         self._host.address_change_count += 1
         self.expire_mappings()
 
-    def run_batch(self, call: Callable[[PeerCore, float], T] | None = None) -> T | None:
+    def run_batch(self, call: Callable[[CoreT, float], T] | None = None) -> T | None:
         """Return the result of `call(core, now)` once it is saved, or None if the peer is paused or stops first."""
         if self.is_paused or not self.is_running:
             return None
@@ -160,7 +149,6 @@ class Node:
         self._queue_event(Connected(socket.connection_id, remote_host, socket.remote_port, local_address))
 
     def handle_message(self, socket: Socket, message: Message) -> None:
-        self._supervisor.observe_arrival(message)
         self._queue_event(MessageReceived(socket.connection_id, message))
 
     def handle_progress(self, socket: Socket) -> None:
@@ -198,13 +186,17 @@ class Node:
                 events.append(event)
                 if isinstance(event, Disconnected):
                     del self.sockets[event.connection_id]
+                elif not isinstance(event, Connected):
+                    self.received_at = self.now
         self._events.clear()
         return events
 
-    def _process_batch(self, poll: Callable[[PeerCore, float], T] | None) -> T | None:
+    def _process_batch(self, poll: Callable[[CoreT, float], T] | None) -> T | None:
         now, call = self.now, None if poll is None else Call(poll)
-        events, bytes_sent = self._take_events(), count_bytes_sent(self._host.counters) - self._earlier_byte_count
-        output = self._processor.process_batch(events, [call] if call else [], self.throttle, bytes_sent, now)
+        events, bytes_sent = self._take_events(), self._host.sent_byte_count - self._earlier_byte_count
+        calls = [*self.pending_calls, call] if call else self.pending_calls
+        output = self._processor.process_batch(events, calls, self.throttle, bytes_sent, now)
+        self.pending_calls = [each for each in self.pending_calls if not each.is_finished]
         self._perform_output(output)
         if (wake_time := self._processor.get_deadline()) < self._wake_time:
             self._wake_time = wake_time

@@ -1,4 +1,4 @@
-"""A simulated swarm under the oracle. The fault search, convergence runs and scripted tests all drive this class."""
+"""A simulated swarm. The fault search, convergence runs and scripted tests all drive this class."""
 
 import random
 from collections.abc import Callable, Sequence
@@ -6,25 +6,31 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from pushsum.accounts.layout import split_model
 from pushsum.base.arrays import Buffer, Tensors
 from pushsum.base.documents import DocumentKind, SignedDocument
-from pushsum.ledger.generations import decode_generation, encode_model
-from pushsum.ledger.state import create_state
+from pushsum.codec.generations import decode_generation, encode_model
+from pushsum.peer import core_factory
 from pushsum.results import Receipt
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.tensors.schema import TensorSchema
-from pushsum.testing.simulator.device import Device
+from pushsum.testing.simulator.coefficients import ReadingRules
+from pushsum.testing.simulator.device import Device, Environment
 from pushsum.testing.simulator.disk import SimulatedDisk
 from pushsum.testing.simulator.documents import sign_document
-from pushsum.testing.simulator.history import Client, Generation, History, Version
-from pushsum.testing.simulator.marked_workload import find_marker_indexes
+from pushsum.testing.simulator.history import Client, History, Target, Update
+from pushsum.testing.simulator.marked_workload import Markers
 from pushsum.testing.simulator.nat import NatTraversal
 from pushsum.testing.simulator.network import Host, LinkModel, Network, format_address
 from pushsum.testing.simulator.node import NodeConfig, World
 from pushsum.testing.simulator.oracle import Oracle
+from pushsum.testing.simulator.scaling import override_sizes
 from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.testing.simulator.seed_device import SeedDevice
+from pushsum.testing.simulator.traffic import TrafficClassifier
 from pushsum.testing.workloads import Workload
+from pushsum.wire.messages.calls import CHUNK_SIZE_BYTES
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,41 +41,66 @@ class SwarmConfig:
     # None runs without disks, which is faster, but allows no restart.
     snapshot_policy: SnapshotPolicy | None
     max_batch_delay_s: float = 0.0
+    # A lower value makes the payloads of a small model travel in chunks, as those of a large one do.
+    chunk_size_bytes: int = CHUNK_SIZE_BYTES
 
 
 @dataclass(frozen=True, slots=True)
 class Backup:
-    source: History
+    history: History
     contents: dict[str, bytes]
-    version: Version
+    inode_numbers: dict[str, int]
     documents: dict[DocumentKind, SignedDocument]
 
 
 class Swarm:
-    """Named hosts with at most one device each. The seed of `workload` determines the whole run."""
+    """Named hosts with at most one device each. The seed of `workload` determines the whole run.
+
+    If the workload's model has markers in every stripe, each join and update gets one, and `oracle` checks the peers.
+    """
 
     def __init__(self, config: SwarmConfig, workload: Workload, scheduler: Scheduler) -> None:
         self.config, self.workload, self.scheduler = config, workload, scheduler
-        self.period_s = config.settings.round_period_s
         self.rng = random.Random(f"swarm {workload.seed}")
         self.schema = TensorSchema.from_tensors(workload.get_model(0))
-        self.network = Network(scheduler, self.rng, config.links)
-        has_disks = config.snapshot_policy is not None
-        # Mixing in pairs does not promise that an estimate never magnifies an update.
-        marker_indexes = find_marker_indexes(self.schema)[: 0 if config.settings.mixing == "pairs" else None]
-        self.oracle = Oracle(scheduler, self.schema.size, marker_indexes, has_disks=has_disks)
+        self.traffic = TrafficClassifier()
+        self.network = Network(scheduler, self.rng, config.links, self.traffic.list_payloads)
+        self.traversal = NatTraversal(self.network)
+        with override_sizes(config.stripe_count):
+            stripes = split_model(self.schema)
+        self.markers = Markers(self.schema, stripes)
+        self.target = Target(self.schema.size)
+        settings = config.settings
+        rules = ReadingRules(settings.agreement_tolerance, settings.mixing == "pairs")
+        self.oracle = Oracle(stripes, self.markers, rules, self.target.models[0]) if self.markers.count else None
         self.hosts: dict[str, NodeConfig] = {}
         self.devices: dict[str, Device] = {}
-        self.oracle.list_running = lambda: [each.history for each in self.devices.values() if each.node]
+        self.seeds: dict[str, SeedDevice] = {}
+        # Of every disk that the swarm has had.
+        self.histories: list[History] = []
         # Called for a device that has stopped and can be started again.
         self.on_stop: Callable[[Device], None] = lambda device: None
         # The content and the pieces of the last generation.
         self._published: tuple[bytes, tuple[Buffer, ...]] = b"", ()
-        self.traversal = NatTraversal(self.network)
-        self._world = World(
-            scheduler, self.network, self.traversal, self.rng, config.settings, config.max_batch_delay_s
+        world = World(scheduler, self.network, self.traversal, self.rng, settings, config.max_batch_delay_s)
+        self._environment = Environment(
+            world,
+            self.target,
+            self.oracle,
+            config.snapshot_policy,
+            config.stripe_count,
+            config.chunk_size_bytes,
+            self._handle_stop,
         )
-        scheduler.log_event("swarm", config, self.schema)
+        scheduler.log_event("swarm", config, f"parameter_count={self.schema.size}")
+
+    @property
+    def period_s(self) -> float:
+        return self.config.settings.round_period_s
+
+    @property
+    def generation_number(self) -> int:
+        return len(self.target.models) - 1
 
     def add_host(
         self,
@@ -87,6 +118,14 @@ class Swarm:
         host.nat_kind = nat_kind
         self.hosts[name] = NodeConfig(host, tuple(map(format_address, seed_names)), is_dial_only, slowdown)
 
+    def add_seed(self, name: str, seed_names: Sequence[str] = (), bytes_per_s: float = 125e6) -> SeedDevice:
+        """Start a dedicated seed on the new host `name`, whose link has `bytes_per_s`."""
+        self.add_host(name, seed_names)
+        self.hosts[name].host.bytes_per_s = bytes_per_s
+        seed = self.seeds[name] = SeedDevice(self._environment.world, self.hosts[name])
+        seed.start()
+        return seed
+
     def add_peer(
         self,
         name: str,
@@ -94,39 +133,68 @@ class Swarm:
         model: Tensors | None = None,
         weight: float | None = None,
         adopt: bool = False,
+        has_budget: bool = False,
         crash: tuple[str, int] = ("kill", 0),
     ) -> Device:
         """Join on the vacant host `name`, by default with the workload's model and weight."""
-        index = len(self.oracle.histories)
-        values = self.schema.flatten(model or self.workload.get_model(index))
+        index = len(self.histories)
+        values = self.markers.stamp(self.schema.flatten(model or self.workload.get_model(index)))
         client = Client(index, values, weight or self.workload.get_weight(index))
-        state = create_state("simulation", self.schema, values.copy(), client.weight, adopt, self.config.stripe_count)
-        device = self._add_device(name, self.oracle.add_client(f"{name}/disk{index}", client, state), {})
+        if self.oracle is not None:
+            self.oracle.add_client(client)
+        with override_sizes(self.config.stripe_count):
+            state = core_factory.create_state(
+                "simulation", self.schema, values.copy(), client.weight, adopt=adopt, rng=self.rng
+            )
+        device = self._add_device(name, History(f"{name}/disk{index}", client), {})
         self.scheduler.log_event(device.history.name, "join", f"weight={client.weight} adopt={adopt}")
+        device.has_budget = has_budget
         device.arm_crash(*crash)
         device.start(state)
         return device
 
-    def submit_update(self, name: str, delta: Tensors | None = None, **options: bool) -> Receipt | None:
-        """Submit a new update, by default the workload's. `options` are those of `Device.submit_update`."""
+    def submit_update(
+        self,
+        name: str,
+        delta: Tensors | None = None,
+        *,
+        as_step: bool = False,
+        step_weight: float | None = None,
+        has_base: bool = False,
+    ) -> Receipt | None:
+        """Submit a new update, by default the workload's. Return None if the peer refuses it or does not answer.
+
+        With `has_base`, its base is the estimate that `Device.get_estimate` last returned.
+        """
         device = self.devices[name]
+        if device.node is None or device.node.is_paused:
+            return None
         client = device.history.client
         values = self.schema.flatten(delta or self.workload.create_update(client.index, client.update_count))
         client.update_count += 1
-        update_id = f"{'step' if options.get('as_step') else 'update'}{client.update_count}"
-        return device.submit_update(values, update_id, **options)
+        step_weight = step_weight or (client.weight if as_step else None)
+        update_id = f"{'step' if step_weight else 'update'}{client.update_count}"
+        return device.submit_update(Update(update_id, self.markers.stamp(values), step_weight), has_base=has_base)
+
+    def submit_zero_update(self, name: str) -> Receipt | None:
+        """Submit an update of zeros, which uses no marker."""
+        client = self.devices[name].history.client
+        client.update_count += 1
+        return self.devices[name].submit_update(Update(f"update{client.update_count}", np.zeros(self.schema.size)))
 
     def publish_generation(self, name: str, model: Tensors | None = None) -> None:
         """Give the next generation to the peer `name`. Its model has the swarm's schema."""
-        model, number = model or self.workload.get_model(0), len(self.oracle.generations) + 1
-        self.oracle.generations[number] = Generation(number, self.schema.flatten(model).astype(np.float64))
-        self._published = encode_model(model, self.config.stripe_count)
+        values = self.markers.clear(self.schema.flatten(model or self.workload.get_model(0)))
+        self.target.add_generation(values)
+        if self.oracle is not None:
+            self.oracle.add_generation(self.target.models[-1])
+        self._published = encode_model(self.schema.unflatten(values), self.config.stripe_count)
         self.install_generation(name)
 
     def install_generation(self, name: str) -> None:
         """Give the last generation to the peer `name`, if it answers."""
         content, pieces = self._published
-        generation = decode_generation(len(self.oracle.generations), content)
+        generation = decode_generation(self.generation_number, content)
         self.scheduler.log_event(name, "install generation", generation.number)
         device = self.devices[name]
         device.install_document(sign_document(DocumentKind.GENERATION, generation.number, content))
@@ -141,32 +209,47 @@ class Swarm:
     def take_backup(self, name: str) -> Backup:
         device = self.devices[name]
         self.scheduler.log_event(device.history.name, "backup")
+        history = device.history.copy(f"backup of {device.history.name}")
+        if self.oracle is not None:
+            self.oracle.record_backup(history, device.history)
         return Backup(
-            device.history, device.disk.get_contents(), device.history.current.copy(), dict(device.documents.newest)
+            history, device.disk.get_contents(), device.disk.get_inode_numbers(), dict(device.documents.newest)
         )
 
-    def restore_backup(self, backup: Backup, name: str) -> Device:
-        """Return a stopped device with `backup` on the host `name`, whose own disk is destroyed."""
+    def restore_backup(self, backup: Backup, name: str, *, keeps_identity: bool = False) -> Device:
+        """Return a stopped device with `backup` on the host `name`, whose own disk is destroyed.
+
+        With `keeps_identity`, its files are not copies, and so the peer cannot tell the restore from a crash.
+        """
         if name in self.devices:
             self.destroy_disk(name)
-        history = self.oracle.add_copy(f"{name}/disk{len(self.oracle.histories)}", backup.source.client, backup.version)
-        self.scheduler.log_event(history.name, "restore", backup.source.name)
+        history = backup.history.copy(f"{name}/disk{len(self.histories)}")
+        if self.oracle is not None:
+            self.oracle.record_restore(history, backup.history)
+        self.scheduler.log_event(history.name, "restore", backup.history.name)
         device = self._add_device(name, history, backup.contents)
+        device.disk.set_inode_numbers(backup.inode_numbers if keeps_identity else {})
         device.documents.newest.update(backup.documents)
         return device
+
+    def list_running(self) -> list[Device]:
+        """Return the devices whose peers answer."""
+        return [each for each in self.devices.values() if each.node is not None and not each.node.is_paused]
 
     def run_rounds(self, round_count: float, until: Callable[[], object] | None = None) -> bool:
         """Return True, at once, if `until()` becomes true after an event."""
         return self.scheduler.run_for(round_count * self.period_s, until)
 
     def _add_device(self, name: str, history: History, contents: dict[str, bytes]) -> Device:
-        disk, policy = SimulatedDisk(self.rng, history.name, contents), self.config.snapshot_policy
-        device = Device(self._world, self.oracle, self.hosts[name], policy, disk, history, self._handle_stop)
+        assert name not in self.devices, f"the host {name} already has a device"
+        device = Device(self._environment, self.hosts[name], SimulatedDisk(self.rng, history.name, contents), history)
         self.devices[name] = device
+        self.histories.append(history)
         return device
 
     def _handle_stop(self, device: Device) -> None:
         if device.state is None or device.state.has_left:
+            device.history.has_left = device.state is not None
             self._remove_device(device)
         else:
             self.on_stop(device)

@@ -2,7 +2,6 @@
 
 import numpy as np
 
-from pushsum.testing.simulator.history import UNITS_PER_WEIGHT
 from pushsum.testing.simulator.swarm import Swarm
 
 
@@ -13,8 +12,7 @@ def measure_tracking(swarm: Swarm, round_count: int) -> dict[str, float]:
         for index, device in enumerate(list(swarm.devices.values())):
             if (round_index + index) % round(device.config.slowdown) == 0:
                 swarm.submit_update(device.name)
-        total = swarm.oracle.compute_total(swarm.oracle.list_live())
-        target = total.mass * (UNITS_PER_WEIGHT / total.weight)
+        target = swarm.target.compute_average()
         for device in list(swarm.devices.values()):
             read_count += 1
             if (estimate := device.get_estimate()) and estimate.is_current:

@@ -1,7 +1,4 @@
-"""Messages between peers. Each side of a connection starts with Hello; a client that does not join sends none.
-
-Every request is answered at once, in the batch that reads it.
-"""
+"""Messages between peers. Each side of a connection starts with PeerHello; a client that does not join sends none."""
 
 # Other packages import every message, and its parts, from here.
 # ruff: noqa: F401
@@ -9,44 +6,29 @@ Every request is answered at once, in the batch that reads it.
 
 from pushsum.serialization import Serializer
 from pushsum.tensors.schema import MAX_SCHEMA_SIZE_BYTES, TensorSchema
-from pushsum.wire.messages.base import Sequenced, Timed
 from pushsum.wire.messages.connection import (
     Addresses,
-    DepartureNotice,
-    Hello,
-    JoinCopies,
     Keepalive,
     KeepaliveReply,
-    LineageAnnouncement,
     ModelDescription,
+    PeerDeparture,
+    PeerHello,
     Ping,
     Progress,
+    ReferralRequest,
+    Referrals,
     Shuffle,
     UnknownMessage,
 )
-from pushsum.wire.messages.fleet import DocumentDelivery, DocumentInventory, PieceInventory, PieceReply, PieceRequest
-from pushsum.wire.messages.gossip import (
-    GossipDecline,
-    GossipMean,
-    GossipOffer,
-    GossipRefinement,
-    MeanSummary,
-    PairOffer,
-    PairReply,
-    PairSummary,
+from pushsum.wire.messages.fleet import (
+    DocumentDelivery,
+    DocumentInventory,
+    PieceCall,
+    PieceInventory,
+    PieceReply,
+    PieceRequest,
 )
-from pushsum.wire.messages.group import (
-    CoordinatorReport,
-    LeaveGroup,
-    MemberReport,
-    OwnerReport,
-    Redirect,
-    ReleaseReply,
-    ReleaseRequest,
-    StripeStatus,
-    SyncRequest,
-)
-from pushsum.wire.messages.metrics import MetricHandoverMessage, MetricsMessage
+from pushsum.wire.messages.metrics import MetricsMessage
 from pushsum.wire.messages.queries import (
     AuditReply,
     AuditRequest,
@@ -54,11 +36,7 @@ from pushsum.wire.messages.queries import (
     EstimateRequest,
     ExportReply,
     ExportRequest,
-    NewerEstimateReply,
-    NewerEstimateRequest,
 )
-from pushsum.wire.messages.rebase import DistanceReport, RebaseReply, RebaseRequest
-from pushsum.wire.messages.recovery import CheckpointReport, RecoveryMessage, RecoveryReply, RecoveryRequest
 from pushsum.wire.messages.routing import (
     MAX_CHAIN_VISIT_COUNT,
     DialBackRequest,
@@ -68,89 +46,45 @@ from pushsum.wire.messages.routing import (
     RouteReply,
     RouteRequest,
 )
-from pushsum.wire.messages.transfer import (
-    Acknowledgment,
-    Activation,
-    Delivery,
-    ForkCheckReply,
-    ForwardedDelivery,
-    IdleReply,
-    IdleRequest,
-    JoinRecord,
-    LocateReply,
-    LocateRequest,
-)
-from pushsum.wire.messages.upload import MAX_TENSOR_RATIO, MaskedUpload, UploadInvitation, UploadOffer, UploadOutcome
+from pushsum.wire.messages.shares import ShareMessage
+from pushsum.wire.messages.upgrade import UpgradeMessage
 
-# Room for the largest message that does not grow with the model, which is a ledger report.
+# Room for the largest message that does not grow with the model, which is the report of an audit.
 MAX_SCALAR_MESSAGE_SIZE_BYTES = 16 * 2**20
 # Bounds the number of objects in a message.
 MAX_HEADER_SIZE_BYTES = 2**20
 # A message's index is its tag on the wire, so new ones go at the end. See docs/wire-format.md#compatibility.
 Message = (
-    Hello
+    UnknownMessage
+    | PeerHello
     | ModelDescription
     | Ping
     | Progress
-    | ForkCheckReply
-    | Activation
-    | DepartureNotice
+    | PeerDeparture
     | Shuffle
-    | JoinRecord
-    | Delivery
-    | Acknowledgment
-    | LocateRequest
-    | LocateReply
-    | MemberReport
-    | CoordinatorReport
-    | Redirect
-    | OwnerReport
-    | SyncRequest
-    | GossipOffer
-    | GossipDecline
-    | GossipMean
-    | GossipRefinement
-    | EstimateRequest
-    | EstimateReply
-    | AuditRequest
-    | AuditReply
     | Addresses
     | DialBackRequest
+    | Keepalive
+    | KeepaliveReply
     | RouteRequest
     | RouteReply
     | IntroductionRequest
     | Introduction
-    | LeaveGroup
-    | ForwardedDelivery
-    | PieceInventory
-    | PieceRequest
-    | PieceReply
-    | UploadOffer
-    | UploadInvitation
-    | MaskedUpload
-    | UploadOutcome
-    | ExportRequest
-    | ExportReply
-    | MetricsMessage
-    | UnknownMessage
-    | ReleaseRequest
-    | ReleaseReply
-    | PairOffer
-    | PairReply
-    | Keepalive
-    | KeepaliveReply
     | DocumentInventory
     | DocumentDelivery
-    | DistanceReport
-    | RebaseRequest
-    | RebaseReply
-    | NewerEstimateRequest
-    | NewerEstimateReply
-    | IdleRequest
-    | IdleReply
-    | MetricHandoverMessage
-    | JoinCopies
-    | RecoveryMessage
+    | PieceInventory
+    | PieceCall
+    | EstimateRequest
+    | EstimateReply
+    | AuditRequest
+    | AuditReply
+    | ExportRequest
+    | ExportReply
+    | ShareMessage
+    | MetricsMessage
+    | UpgradeMessage
+    | ReferralRequest
+    | Referrals
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 # For a client that has asked for an `ExportReply`, which has a schema.
@@ -160,6 +94,6 @@ EXPORT_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_SCHEMA_SIZE_BYT
 def get_max_message_size(schema: TensorSchema) -> int:
     """Return the size in bytes above which a frame is refused.
 
-    The largest has the records of a leaver with five unconfirmed restarts, each of which resumed up to three vectors.
+    The largest has one copy of the model, at up to 8 bytes a value. The engine's payloads travel in chunks.
     """
-    return MAX_SCALAR_MESSAGE_SIZE_BYTES + 128 * schema.size
+    return MAX_SCALAR_MESSAGE_SIZE_BYTES + 16 * schema.size

@@ -1,16 +1,14 @@
 """The messages that open, check and close a connection, and that spread contacts."""
 
+import enum
 from dataclasses import dataclass
 from typing import Annotated
 
 from pushsum.base import tuning
-from pushsum.base.constraints import Range, StripeIndex, SwarmRound, SwarmTime
-from pushsum.ledger.lineage import Lineage
-from pushsum.ledger.shares import Contact
-from pushsum.ledger.weights import MAX_UNITS
+from pushsum.base.constraints import MaxLength, Range, SwarmTime
+from pushsum.base.contacts import Contact
 from pushsum.tensors.schema import TensorSchema
-from pushsum.wire.configuration import GroupSummary
-from pushsum.wire.messages.base import Load, Sequenced
+from pushsum.wire.messages.base import Load
 
 FeatureMask = Annotated[int, Range(0, 2**64 - 1)]
 
@@ -28,28 +26,30 @@ class Addresses:
 
 
 @dataclass(frozen=True, slots=True)
-class Hello:
+class PeerHello:
+    """The first message in each direction."""
+
     swarm_id: str
     schema_fingerprint: str
     # Of the tensors that are not averaged, or None if the application gave none.
     constants_fingerprint: str | None
-    lineage: Lineage
-    joined_weight: Annotated[int, Range(0, MAX_UNITS)]
+    peer_id: Annotated[int, Range(0, 2**63 - 1)]
+    incarnation: Annotated[int, Range(0, 2**63 - 1)]
     addresses: Addresses
     # Where the connection came from, as its acceptor sees it.
     observed_address: str | None
     # A probe only shows that a connection is possible, and is closed after its Hello.
     is_probe: bool
     load: Load
-    # The sender has restarted, and wants a ForkCheckReply even if there is no conflict.
-    is_unconfirmed: bool
     swarm_time: SwarmTime
     generation_number: int
     round_period_s: float
     settings_version: int
-    # Masks of `versions.Feature`: what the sender has, and what it needs the receiver to have.
+    # Masks of the features in `versions.py`: what the sender has, and what it needs the receiver to have.
     features: FeatureMask
     required_features: FeatureMask
+    # A dedicated seed has no model, so its fingerprints, generation and times mean nothing.
+    is_seed: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -72,31 +72,10 @@ class Progress:
 
 
 @dataclass(frozen=True, slots=True)
-class DepartureNotice(Sequenced):
-    """The sender has suspended or, if it names a successor, left."""
+class PeerDeparture:
+    """The sender has left if `has_left`, and otherwise suspended."""
 
-    successor: Contact | None
-    sequence: int
-    # The peers for which the sender or its successor has an open share or a doubt. None if the sender does not say.
-    open_receiver_ids: tuple[int, ...] | None = None
-    # Whether the sender has cut its handover short, and may still have sums or parts of them.
-    keeps_sums: bool = False
-
-
-@dataclass(frozen=True, slots=True)
-class JoinCopies:
-    """Joined weights by peer id. The sender is suspending, and the audit needs them to explain its former weight."""
-
-    joins: dict[Annotated[int, Range(0, 2**64 - 1)], Annotated[int, Range(0, MAX_UNITS)]]
-
-
-@dataclass(frozen=True, slots=True)
-class LineageAnnouncement:
-    """A peer has restarted with this lineage, or this lineage is evidence against a copy of that peer."""
-
-    lineage: Lineage
-    address: str | None
-    age_rounds: int
+    has_left: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,16 +85,30 @@ class Shuffle:
     is_reply: bool
     # The sender had lost contact with the receiver, so a partition may have healed.
     is_reconnect: bool
-    announcements: tuple[LineageAnnouncement, ...] = ()
-    group: GroupSummary | None = None
-    # The stripes that the sender owns and, in a reply, its group's owners of those that the receiver does.
-    owned_stripes: tuple[StripeIndex, ...] = ()
-    owners: tuple[tuple[StripeIndex, Contact], ...] = ()
-    # A group that the sender has recently seen.
-    other_group: GroupSummary | None = None
-    is_current: bool = False
-    # The sender's `Clock.mixed_round` if neither it nor its group holds weight, and otherwise 0.
-    mixed_round: SwarmRound = 0.0
+
+
+class Stage(enum.IntEnum):
+    """How far a peer has come. That of a swarm is the greatest of any peer's."""
+
+    NEW = 0
+    JOINED = 1
+    TRAINED = 2
+
+
+@dataclass(frozen=True, slots=True)
+class ReferralRequest:
+    """Asks a dedicated seed for other peers. It is sent again whenever a field changes."""
+
+    stage: Stage
+    is_reachable: bool
+
+
+@dataclass(frozen=True, slots=True)
+class Referrals:
+    contacts: Annotated[tuple[Contact, ...], MaxLength(tuning.SHUFFLE_SIZE)] = ()
+    stage: Stage = Stage.NEW
+    # Whether no peer has joined, although the seed has run long enough to know.
+    is_swarm_empty: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -4,11 +4,12 @@ from dataclasses import dataclass
 
 from pushsum.base.arrays import Buffer
 from pushsum.base.documents import DocumentKind
+from pushsum.wire.messages.calls import CallMessage
 
 
 @dataclass(frozen=True, slots=True)
 class PieceInventory:
-    """The pieces that the sender has of a generation that it is downloading. It also acknowledges a PieceReply."""
+    """The pieces that the sender has of a generation that it is downloading."""
 
     generation_number: int
     piece_mask: int
@@ -21,7 +22,7 @@ class DocumentInventory:
     # Indexed by `DocumentKind`. A kind that only one end lists is ignored.
     numbers: tuple[int, ...]
     needs_reply: bool = False
-    # Those of all the sender's documents, which tell two of one number apart. Empty if it compares only numbers.
+    # Those of all the sender's documents, which tell two of one number apart.
     digests: tuple[int, ...] = ()
 
 
@@ -41,7 +42,14 @@ class PieceRequest:
 
 @dataclass(frozen=True, slots=True)
 class PieceReply:
-    generation_number: int
-    piece_index: int
-    # Empty if the sender is busy, or lacks the piece.
-    data: Buffer
+    """Its one payload is the piece."""
+
+
+PieceBody = PieceRequest | PieceReply
+
+
+@dataclass(frozen=True, slots=True)
+class PieceCall:
+    """A message of a call whose body is a `PieceBody`. Unlike the engine's calls, it is valid across generations."""
+
+    message: CallMessage

@@ -1,21 +1,16 @@
-"""The messages that copy a peer's estimate or ledger. No mass moves."""
+"""The messages that copy a peer's estimate or its map of joins. No mass moves."""
 
 from dataclasses import dataclass
 from typing import Annotated
 
-from pushsum.base import tuning
 from pushsum.base.arrays import Buffer
-from pushsum.base.constraints import MaxLength, Range, SwarmRound, SwarmTime
-from pushsum.ledger.shares import Contact
+from pushsum.base.constraints import MaxLength
 from pushsum.tensors.schema import TensorSchema
 
 
 @dataclass(frozen=True, slots=True)
 class EstimateRequest:
-    # False if the sender has found no current peer to adopt from, and also takes an estimate that cannot be outdated.
-    needs_current: bool
-    # Whether it takes this estimate at any age, as the newest of several peers that are not current.
-    accepts_stale: bool = False
+    """Asks for a copy of the estimate, if it is current."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -23,26 +18,6 @@ class EstimateReply:
     """A copy of the estimate, coded by stripe; no mass moves. Empty if the sender is busy or not current."""
 
     stripes: tuple[Buffer, ...]
-    # The swarm time of the sender's last mix.
-    mixed_at: SwarmTime | None
-    # From a sender that is not current: public peers that it has seen, and that the receiver may be able to reach.
-    referrals: Annotated[tuple[Contact, ...], MaxLength(tuning.SAMPLE_COUNT)] = ()
-    # The sender's `Clock.mixed_round`, or None if it cannot mix yet.
-    mixed_round: SwarmRound | None = None
-
-
-@dataclass(frozen=True, slots=True)
-class NewerEstimateRequest:
-    """Asks for a copy of the estimate, current or not, because the sender's own is older."""
-
-
-@dataclass(frozen=True, slots=True)
-class NewerEstimateReply:
-    # As in `EstimateReply`.
-    stripes: tuple[Buffer, ...]
-    # Both are of the sender's last mix.
-    age_s: Annotated[float, Range(0, 1e12)]
-    mixed_round: SwarmRound
 
 
 @dataclass(frozen=True, slots=True)
@@ -51,11 +26,15 @@ class AuditRequest:
     route: tuple[int, ...] = ()
     # For each peer that has passed it on, the id of the connection that it came from.
     return_path: tuple[int, ...] = ()
+    # The digests of the maps of joins that the auditor has. The report omits such a map.
+    known_digests: Annotated[tuple[int, ...], MaxLength(64)] = ()
+    # Whether the report must have `devices`.
+    should_list_devices: bool = False
 
 
 @dataclass(frozen=True, slots=True)
 class AuditReply:
-    """A serialized LedgerReport, or nothing if the route is broken."""
+    """A serialized JoinReport, or nothing if the route is broken."""
 
     report: Buffer
     return_path: tuple[int, ...]

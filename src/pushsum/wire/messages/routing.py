@@ -5,11 +5,11 @@ from typing import Annotated
 
 from pushsum.base import tuning
 from pushsum.base.constraints import MaxLength, Range, check_range
-from pushsum.ledger.shares import Contact
+from pushsum.base.contacts import Contact
 from pushsum.wire.messages.base import Load
 
 # The peers that one search for a chain of relays can visit.
-MAX_CHAIN_VISIT_COUNT = 12
+MAX_CHAIN_VISIT_COUNT = 16
 IntroductionToken = Annotated[int, Range(0, 2**63 - 1)]
 
 
@@ -34,7 +34,7 @@ class RouteReply:
 
 @dataclass(frozen=True, slots=True)
 class RelayChain:
-    """The state of a depth-first search for relays to `target`, which may visit `remaining_count` more peers."""
+    """The state of a depth-first search for a path to `target`, which may visit `remaining_count` more peers."""
 
     target: Contact
     remaining_count: int
@@ -43,6 +43,8 @@ class RelayChain:
     # The peer ids from the initiator's to the one before the receiver's.
     path: tuple[int, ...] = ()
     visited_ids: tuple[int, ...] = ()
+    # Where the first relay has observed the punch port of `origin`.
+    origin_addresses: Annotated[tuple[str, ...], MaxLength(2)] = ()
 
     def check_invariants(self) -> None:
         check_range("the length of path", len(self.path), 0, len(self.visited_ids))

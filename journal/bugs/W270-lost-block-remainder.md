@@ -1,0 +1,7 @@
+# W270: a block's remainder is lost with both of its disks
+
+**Open.** What [rounding](../rounded-blocks.md) leaves of a block, up to 5.2e-4 of the tensor's RMS at the default tolerance, is
+on the owner's disk and on one neighbor's. If both stop before another owner has added it, and the tensor then shrinks by over 40%,
+the error exceeds 1e-3 until one returns or a new generation starts. Absent authors' remainders have the same limit.
+
+**Test.** `test_a_tensor_that_shrinks_after_both_disks_are_destroyed_stays_within_the_tolerance` in `tests/engine/test_rounded_blocks.py`.

@@ -1,0 +1,51 @@
+# W284: sparse rows overshoot when a rare word starts to trend (fixed)
+
+**Found by.** A language model's independent check on real processes. Gemline's text, whose frequencies never change, does not show it.
+
+**Symptom.** Four phones trained a softmax model on Zipf text, and 20 unseen words became 0.5% of it each. At round 55 the perplexity was 61 and 71 in two runs,
+against 41 without compression, and that of the new words 849 and 3,854 against 29. It recovered by round 100. With 8,600 rows that all moved, the loss stayed 5 to 21 times its initial value.
+
+**Cause.** A trainer starts from the estimate, which lacks its remainder, and so repeats the same correction in each round. A row that is sent after `n` blocks gets
+`n` times that. This is right for a word that few phones type, and unstable once `n` times the swarm's rate exceeds 2. Public statistics learn of the change only when the row is sent.
+
+**Options.**
+
+| Option | Result |
+|---|---|
+| The trainer starts from the estimate plus its remainder | Stable, but in the synchronous prototype it cost 17.7% of perplexity instead of 6.1%, with 6% of the rows. |
+| Clip a late row's change | It bounds the swing, and does not stop it. |
+| Choose the rows from a masked sum of each row's remainder, as in top-k with error feedback | Not built. It ranks rows by size, but stability depends on the number of repetitions: small rows would still wait behind large noisy ones. |
+| **Count the steps that change each row** | Chosen. It has no scale, and costs one masked bit a row. |
+
+**Fix.** Each upload has a bit for each row: whether its step changes the row. The block publishes their sum. A row's *load* is the weight of those steps since it was last sent,
+over their divisors. It bounds the `n` times the swarm's rate above, as long as one step does not overshoot by itself. A row is due when its load is expected to reach 0.9.
+That makes about as many rows due as one step changes, so a tensor whose steps change most rows is sent whole. Other rows compete by load times age.
+
+A member's bit is set with a probability of its step weight over the largest in the collection. A sum of weights would show which members have changed a row.
+A remainder is dropped after 64 blocks without a new step of its trainer.
+
+| Four real phones, one run each | Before | After | `step_rows=all` | Uncompressed |
+|---|---|---|---|---|
+| Trending words: perplexity of all text, and of those words, at round 55 | 61 to 71, 849 to 3,854 | 41.4, 29.1 | | 41.0, 29.1 |
+| 200 late rows: largest value over the optimum | | 1.22 | 1.06 | 1.01 |
+| Their final loss over the initial one | | 0.013 | 0.0015 | 0 |
+| 8,600 late rows: largest value over the optimum | 38 | 1.31 | 1.14 | 1.00 |
+| Their final loss over the initial one | 11 | 0.038 | 0.038 | 0 |
+
+The final losses do not fall further, because 400 other rows have noise in every step, and the rotation spreads its rounding over all selected rows.
+
+| Gemline in the [synchronous model](../step-compression.md#the-synchronous-model), seed 0 | Round 30 | Round 60 | MB up, down |
+|---|---|---|---|
+| Uncompressed | 96.23 | 82.60 | |
+| Before: 12% of the rows, by energy times the square of the age | 97.85 | 82.81 | 0.55, 0.43 |
+| Due rows, and the others by that rule; at least 10% | 97.58 | 82.87 | 0.59, 0.45 |
+| Due rows, and the others by load times the root of the age; at least 10% | 97.39 | 82.95 | 0.58, 0.44 |
+| Due rows, and the others by load times age; at least 10% | 97.70 | 82.90 | 0.58, 0.44 |
+| **The same with at least 12%** | 97.60 | 82.86 | 0.61, 0.47 |
+| The same with at least 14% | 97.18 | 82.83 | 0.67, 0.52 |
+
+With seeds 1 and 2, round 60 had 86.26 and 84.34 before, and 86.27 and 84.29 after. So the perplexity is equal, for 10% more bytes.
+In one run of 32 real peers for 20 rounds, each sent 1.25 MB a round after round 4, at 0.9 updates a round.
+
+**Tests.** `test_rare_rows_that_all_trainers_start_to_push_do_not_overshoot`, `test_rows_that_all_trainers_start_to_change_are_in_every_later_block`,
+`test_the_remainder_of_a_trainer_that_has_stopped_is_dropped`.

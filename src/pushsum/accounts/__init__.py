@@ -1,0 +1,1 @@
+"""What is true: manifests, accounts and the author's log."""

@@ -1,0 +1,233 @@
+"""The trained values of one stripe, as a set of concurrent branches. Normally there is one.
+
+A step block adds the mass of some steps, over a divisor, to the merge of its parents. Blocks form chains, each of which
+only one run of one peer may extend at a time. A branch records how much of every chain it has:
+
+| Another branch | Is |
+|---|---|
+| whose head it has | replaced by it |
+| that has its head | its replacement |
+| any other | concurrent: both stay until a block has both as parents |
+
+The merge of two branches is their average, weighted by the step weight that each has and the other lacks. Their sum
+would overshoot, because both sides of a partition train towards the same optimum. A step that both have counts once.
+
+All values are immutable, so a caller detects a change by identity.
+"""
+
+from dataclasses import dataclass, replace
+from functools import cached_property, reduce
+from typing import Annotated
+
+import numpy as np
+
+from pushsum.accounts.increments import decode_increments, encode_increments
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.parts import Part, decode_parts
+from pushsum.accounts.sums import Height, Heights, Identifier, WeightUnits
+from pushsum.accounts.value_grid import ValueGrid, round_values
+from pushsum.base.arrays import Array, Float64Array
+from pushsum.base.constraints import Range
+from pushsum.compression.projection import Projection, Projector
+from pushsum.compression.rows import update_statistics
+from pushsum.errors import ProtocolError
+from pushsum.tensors.arithmetic import iterate_chunks, round_to_float32
+
+Divisor = Annotated[float, Range(1e-12, 1e40)]
+
+
+@dataclass(frozen=True, slots=True)
+class BranchHead:
+    chain_id: Identifier
+    height: Height
+    # The incarnation that may extend the chain. Any other writer starts a new one.
+    writer_id: Identifier
+
+
+@dataclass(frozen=True, slots=True)
+class ChainTotal:
+    height: Height = 0
+    # The step weight of all blocks up to `height`.
+    weight_units: WeightUnits = 0
+
+
+@dataclass(frozen=True, slots=True)
+class StepBlock:
+    """The next block of a chain. The mass of the steps in `manifest` travels beside it."""
+
+    head: BranchHead
+    # The heads of the branches that it merges and extends, by chain id.
+    parents: Heights
+    # A step of which it has only a part adds that fraction of its mass, and all of its weight.
+    manifest: Manifest
+    weight_units: WeightUnits
+    divisor: Divisor
+    # The grids to which the resulting values are rounded.
+    grids: tuple[ValueGrid, ...] = ()
+    # The form of its mass, if that is compressed.
+    projection: Projection | None = None
+    # Further rows of `manifest`, relative to the merged manifest of the parents.
+    increments: bytes = b""
+
+    def compress_manifest(self, parent: Manifest) -> "StepBlock":
+        rest, increments = encode_increments(self.manifest, parent)
+        return replace(self, manifest=rest, increments=increments)
+
+    def expand_manifest(self, parent: Manifest) -> "StepBlock":
+        return replace(self, manifest=decode_increments(self.manifest, self.increments, parent), increments=b"")
+
+
+@dataclass(frozen=True, slots=True)
+class BranchHeader:
+    head: BranchHead
+    # By chain id. Never pruned, since a phone may return with a branch of any age.
+    totals: dict[Identifier, ChainTotal]
+    manifest: Manifest
+    # That of the last block with steps.
+    divisor: Divisor = 1.0
+    # From `compression.rows.update_statistics`. Empty until a block is compressed.
+    row_statistics: bytes = b""
+
+    def has_block(self, chain_id: int, height: int) -> bool:
+        return chain_id in self.totals and self.totals[chain_id].height >= height
+
+    def check_invariants(self) -> None:
+        if self.head.height < 1 or self.totals.get(self.head.chain_id, ChainTotal()).height != self.head.height:
+            raise ProtocolError(f"the totals of a branch must end at its head, which has height {self.head.height}")
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class Branch:
+    header: BranchHeader
+    # In the dtype of the estimate. Every peer computes the same bits.
+    values: Array
+
+
+@dataclass(frozen=True, eq=False)
+class Progress:
+    """One peer's replica of the branches of a stripe. It is empty until the swarm has trained."""
+
+    # By the chain id of the head.
+    branches: dict[int, Branch]
+
+    @cached_property
+    def heads(self) -> Heights:
+        return {chain_id: branch.header.head.height for chain_id, branch in self.branches.items()}
+
+    @cached_property
+    def merged(self) -> Branch | None:
+        """What a block with all branches as its parents would start from."""
+        return self._merge_parents(self.heads) if self.branches else None
+
+    @property
+    def manifest(self) -> Manifest:
+        return self.merged.header.manifest if self.merged else Manifest()
+
+    @cached_property
+    def block_count(self) -> int:
+        return sum(each.height for each in self.merged.header.totals.values()) if self.merged else 0
+
+    def count_labels(self, author_id: int) -> int:
+        return self.manifest.count_labels(author_id, 0, self.manifest.get_stop(author_id))
+
+    def find_unreached(self, heads: Heights) -> Heights:
+        """Return those of `heads` that no branch has."""
+        headers = [branch.header for branch in self.branches.values()]
+        return {
+            key: height for key, height in heads.items() if not any(each.has_block(key, height) for each in headers)
+        }
+
+    def can_apply(self, block: StepBlock) -> bool:
+        is_new = bool(self.find_unreached({block.head.chain_id: block.head.height}))
+        return is_new and bool(block.parents) and block.parents.items() <= self.heads.items()
+
+    def find_parent(self, block: StepBlock) -> Branch:
+        """Return the merge of the parents of `block`, which this replica `can_apply`."""
+        return self.merged if self.merged and block.parents == self.heads else self._merge_parents(block.parents)
+
+    def apply_block(
+        self,
+        block: StepBlock,
+        mass: Float64Array,
+        projector: Projector | None = None,
+        row_weights: Float64Array | None = None,
+    ) -> "Progress":
+        """Return the replica after `block`, or raise ProtocolError if that would break an invariant.
+
+        `projector` is that of a compressed block, and has already expanded `mass` and computed `row_weights`.
+        """
+        head, name = block.head, f"step block {block.head.height} of chain {block.head.chain_id:x}"
+        if not self.can_apply(block):
+            raise ProtocolError(f"{name} does not follow the heads {self.heads}")
+        parent = self.find_parent(block)
+        total = parent.header.totals.get(head.chain_id, ChainTotal())
+        if total.height != head.height - 1:
+            raise ProtocolError(f"{name} has parents with height {total.height} of that chain")
+        block = block.expand_manifest(parent.header.manifest)
+        if block.manifest.overlaps(parent.header.manifest):
+            raise ProtocolError(f"{name} adds steps that its parents already have")
+        if not block.manifest and (len(mass) or block.weight_units):
+            raise ProtocolError(f"{name} has mass or weight, but an empty manifest")
+        totals = parent.header.totals | {
+            head.chain_id: ChainTotal(head.height, total.weight_units + block.weight_units)
+        }
+        divisor = block.divisor if block.manifest else parent.header.divisor
+        statistics = parent.header.row_statistics
+        if projector is not None and len(mass):
+            statistics = update_statistics(
+                statistics, projector.layout, projector.is_selected, mass, divisor, row_weights
+            )
+        header = BranchHeader(head, totals, _add_steps(parent.header.manifest, block.manifest), divisor, statistics)
+        values = parent.values
+        if len(mass):
+            values = _add_mass(values, mass, block.divisor)
+            round_values(values, block.grids, head.chain_id, head.height)
+        return self.install_branch(Branch(header, values))
+
+    def install_branch(self, branch: Branch) -> "Progress":
+        """Return the replica with `branch` in place of all whose head it has."""
+        head = branch.header.head
+        if not self.find_unreached({head.chain_id: head.height}):
+            raise ProtocolError(f"height {head.height} of chain {head.chain_id:x} is not newer than this peer's")
+        others = {key: each for key, each in self.branches.items() if not branch.header.has_block(key, self.heads[key])}
+        return Progress(others | {head.chain_id: branch})
+
+    def _merge_parents(self, parents: Heights) -> Branch:
+        return reduce(_merge_branches, (self.branches[chain_id] for chain_id in sorted(parents)))
+
+
+def _add_steps(manifest: Manifest, added: Manifest) -> Manifest:
+    """Return the union. An author with a later step in `added` has dropped its earlier rest, which leaves no gap."""
+    dropped = (Part(*each[:3]) for each in decode_parts(manifest.parts) if added.get_stop(each.author_id) > each.stop)
+    return manifest | added | Manifest.from_parts(dropped)
+
+
+def _merge_branches(first: Branch, second: Branch) -> Branch:
+    totals = dict(first.header.totals)
+    for chain_id, total in second.header.totals.items():
+        if total.height > totals.get(chain_id, ChainTotal()).height:
+            totals[chain_id] = total
+    merged_units = sum(each.weight_units for each in totals.values())
+    second_units, first_units = (
+        max(0, merged_units - sum(total.weight_units for total in each.header.totals.values()))
+        for each in (first, second)
+    )
+    fraction = second_units / (first_units + second_units) if first_units + second_units else 0.5
+    values = first.values.astype(np.float64) * (1 - fraction) + second.values.astype(np.float64) * fraction
+    heavier = second.header if fraction > 0.5 else first.header
+    header = replace(heavier, totals=totals, manifest=first.header.manifest | second.header.manifest)
+    return Branch(header, _round_like(values, first.values))
+
+
+def _add_mass(values: Array, mass: Float64Array, divisor: float) -> Array:
+    """Return `values + mass / divisor` in the dtype of `values`, without a temporary array of that size."""
+    result = np.empty_like(values)
+    for chunk, scratch in iterate_chunks(len(values)):
+        np.divide(mass[chunk], divisor, out=scratch)
+        scratch += values[chunk]
+        result[chunk] = _round_like(scratch, values)
+    return result
+
+
+def _round_like(values: Array, template: Array) -> Array:
+    return round_to_float32(values) if template.itemsize == 4 else values

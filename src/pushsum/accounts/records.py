@@ -1,0 +1,373 @@
+"""The records that change a `ReplicaState`. Recovery applies them again, and reaches the same state bit for bit."""
+
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from pushsum.accounts.account import AccountHeader, AccountSet, Block
+from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
+from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
+from pushsum.accounts.joins import Join, decode_joins
+from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.step_log import StepEntry
+from pushsum.accounts.sums import (
+    UNKNOWN_ACCOUNT_ID,
+    Heights,
+    Lane,
+    SharedModel,
+    add_masses,
+    create_zero_mass,
+    decode_mass,
+)
+from pushsum.accounts.value_grid import decode_branch_values
+from pushsum.base.arrays import Array, Float64Array
+from pushsum.compression.projection import get_projector
+from pushsum.tensors.schema import TensorSchema
+
+
+@dataclass(frozen=True, slots=True)
+class ContributionAdded:
+    """Adds `values` times `factor` to the unsealed mass. Empty `values` stand for zeros."""
+
+    values: Array
+    factor: float
+    # The receipts that it stands for. Index 0 is the join.
+    update_indexes: IndexRange
+    # The least value of each stripe's `next_label` afterwards.
+    min_label: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class EntrySealed:
+    stripe_index: int
+    data: bytes
+    lane: Lane = Lane.UPDATE
+    weight_units: int = 0
+
+
+@dataclass(frozen=True, slots=True)
+class JoinAdopted:
+    """The swarm has trained before this peer has sent its joined model, which an adoption therefore replaces."""
+
+    stripe_index: int
+    entry_id: EntryId
+    lane: Lane
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class JoinRounded:
+    """The account lacks the joined model, which is therefore sent as the mass in `data`."""
+
+    stripe_index: int
+    entry_id: EntryId
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class AdoptionAdded:
+    """Ends `AuthorLog.needs_adoption`, and adds the mass in `data` to the unsealed mass."""
+
+    stripe_index: int
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class SlotsAdded:
+    stripe_index: int
+    entry_ids: tuple[EntryId, ...]
+    slots: Heights
+
+
+@dataclass(frozen=True, slots=True)
+class EntryAdded:
+    """An entry that this disk has not sealed: that of a leaver, or mass from an upgrade."""
+
+    stripe_index: int
+    entry: Entry
+    # What rounding has left of the entry's mass. Empty stands for zeros.
+    remainder: Float64Array = field(default_factory=create_zero_mass)
+
+
+@dataclass(frozen=True, slots=True)
+class BlockApplied:
+    stripe_index: int
+    block: Block
+    data: bytes
+    # Whether this peer has written it.
+    is_own: bool
+
+
+@dataclass(frozen=True, slots=True)
+class RemainderSaved:
+    """What rounding has left of the block `block_id`. It is dropped once its account no longer lists it."""
+
+    stripe_index: int
+    block_id: int
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class BlockReplicated:
+    """Another disk has the block of `AuthorLog.unreplicated[account_id]`."""
+
+    stripe_index: int
+    account_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class AccountInstalled:
+    stripe_index: int
+    header: AccountHeader
+    masses: tuple[bytes, ...]
+
+
+@dataclass(frozen=True, slots=True)
+class JoinsMerged:
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class PeerIdReplaced:
+    """This disk is a copy. It gives up its accounts, and doubts its entries, which the other copy may send too."""
+
+    peer_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class StepSaved:
+    stripe_index: int
+    entry: StepEntry
+
+
+@dataclass(frozen=True, slots=True)
+class StepDropped:
+    """The oldest step is stale."""
+
+    stripe_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class StepLent:
+    """The oldest step goes to a batch of slow trainers."""
+
+    stripe_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class StepBlockApplied:
+    stripe_index: int
+    block: StepBlock
+    data: bytes
+    # Whether this peer has written it.
+    is_own: bool
+
+
+@dataclass(frozen=True, slots=True)
+class StepBlockReplicated:
+    """Another disk has the block of `StepLog.unreplicated`."""
+
+    stripe_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class BranchInstalled:
+    stripe_index: int
+    header: BranchHeader
+    # From `encode_branch_values`. Empty stands for `ReplicaState.compute_origin`.
+    data: bytes
+    # By stop, the divisors of the blocks that have added this peer's steps to it, as far as they are known.
+    divisors: dict[int, float] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class GenerationStarted:
+    number: int
+    schema: TensorSchema
+    model: Array
+
+
+ReplicaRecord = (
+    ContributionAdded
+    | EntrySealed
+    | SlotsAdded
+    | EntryAdded
+    | BlockApplied
+    | BlockReplicated
+    | AccountInstalled
+    | JoinsMerged
+    | PeerIdReplaced
+    | JoinAdopted
+    | GenerationStarted
+    | StepSaved
+    | StepDropped
+    | StepBlockApplied
+    | StepBlockReplicated
+    | BranchInstalled
+    | JoinRounded
+    | AdoptionAdded
+    | StepLent
+    | RemainderSaved
+)
+
+
+def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
+    """Apply `record`. If its contents are invalid, raise ProtocolError and leave `state` unchanged."""
+    match record:
+        case ContributionAdded():
+            _add_contribution(state, record)
+        case EntrySealed(index, data, lane, weight_units):
+            bounds = state.stripes[index].bounds
+            state.logs[index] = state.logs[index].seal_entry(state.peer_id, lane, weight_units, data, bounds)
+        case JoinAdopted(index, entry_id, lane, data):
+            state.logs[index] = state.logs[index].replace_mass(entry_id, lane, data)
+        case JoinRounded(index, entry_id, data):
+            state.logs[index] = state.logs[index].round_shared_model(entry_id, data, state.stripes[index].bounds)
+        case SlotsAdded(index, entry_ids, slots):
+            state.logs[index] = state.logs[index].add_slots(entry_ids, slots)
+        case EntryAdded(index, entry, remainder):
+            entry.decode_sum(state.stripes[index].bounds)
+            log = state.logs[index].add_entry(entry)
+            state.logs[index] = log.replace_unsealed_mass(add_masses(log.unsealed_mass, remainder))
+            _set_accounts(state, index, state.accounts[index])
+            _mark_joined(state)
+        case BlockApplied(index, block, data, is_own):
+            stripe, has_values = state.stripes[index], block.lane is Lane.SHARED_MODEL and len(data)
+            mass = SharedModel.from_bytes(data, stripe.size, 0) if has_values else decode_mass(data, stripe.bounds)
+            block = state.accounts[index].expand_block(block)
+            accounts = state.accounts[index].apply_block(block, mass, is_own=is_own)
+            if is_own:
+                state.logs[index] = _mark_unreplicated(state.logs[index], block, accounts)
+            _set_accounts(state, index, accounts)
+        case RemainderSaved(index, block_id, data):
+            state.logs[index] = state.logs[index].add_remainder(block_id, data, state.accounts[index].remainders)
+        case BlockReplicated(index, account_id):
+            state.logs[index] = state.logs[index].mark_replicated({account_id})
+        case AccountInstalled(index, header, masses):
+            account = header.attach_payloads(masses, state.stripes[index].bounds)
+            _set_accounts(state, index, state.accounts[index].install_account(account))
+        case JoinsMerged(data):
+            state.merge_joins(decode_joins(data))
+        case PeerIdReplaced(peer_id):
+            _replace_peer_id(state, peer_id)
+        case GenerationStarted(number, schema, model):
+            is_unsent = all(log.needs_adoption or _has_unsent_join(state, log) for log in state.logs)
+            state.start_generation(number, schema, model)
+            state.logs = [replace(log, needs_adoption=is_unsent) for log in state.logs]
+        case AdoptionAdded(index, data):
+            log = replace(state.logs[index], needs_adoption=False)
+            state.logs[index] = log.add_mass(decode_mass(data, state.stripes[index].bounds), (0, 0)) if data else log
+        case _:
+            _apply_step_record(state, record)
+
+
+def _apply_step_record(
+    state: ReplicaState,
+    record: StepSaved | StepDropped | StepLent | StepBlockApplied | StepBlockReplicated | BranchInstalled,
+) -> None:
+    index = record.stripe_index
+    stripe, log, progress = state.stripes[index], state.step_logs[index], state.progress[index]
+    match record:
+        case StepSaved():
+            state.step_logs[index] = log.add_entry(record.entry, stripe.bounds)
+        case StepDropped():
+            state.step_logs[index] = log.drop_oldest()
+        case StepLent():
+            state.step_logs[index] = log.lend_oldest()
+        case StepBlockReplicated():
+            state.step_logs[index] = log.mark_replicated()
+        case StepBlockApplied(_, block, data, is_own):
+            if block.projection is None:
+                progress = progress.apply_block(block, decode_mass(data, stripe.bounds))
+            else:
+                projector = get_projector(state.schema, stripe, block.projection)
+                values = decode_mass(data, projector.bounds)
+                mass, row_weights = projector.expand_mass(values), projector.compute_row_weights(values)
+                previous, progress = progress, progress.apply_block(block, mass, projector, row_weights)
+                added = block.expand_manifest(previous.find_parent(block).header.manifest).manifest
+                state.step_logs[index] = log.keep_unsent_rows(state.peer_id, added, projector, stripe.bounds)
+            divisors = {entry.stop: block.divisor for entry in log.entries}
+            _set_progress(state, index, progress, block.head.chain_id, divisors, is_own=is_own)
+        case BranchInstalled(_, header, data, divisors):
+            dtype = np.dtype(state.schema.estimate_dtype)
+            values = decode_branch_values(data, stripe.bounds, dtype) if data else state.compute_origin(index)
+            installed = progress.install_branch(Branch(header, values))
+            # It does not show which rows of the remainder went with a step, and none may be sent twice.
+            if installed.count_labels(state.peer_id) > progress.count_labels(state.peer_id):
+                state.step_logs[index] = replace(log, remainder=create_zero_mass())
+            _set_progress(state, index, installed, header.head.chain_id, divisors)
+
+
+def _set_progress(
+    state: ReplicaState,
+    index: int,
+    progress: Progress,
+    chain_id: int,
+    divisors: dict[int, float],
+    *,
+    is_own: bool = False,
+) -> None:
+    """Replace the stripe's progress, whose branch `chain_id` is new."""
+    header, log = progress.branches[chain_id].header, state.step_logs[index]
+    state.progress[index] = progress
+    state.is_forked |= header.manifest.get_stop(state.peer_id) > log.issued_label
+    if not is_own and any(header.has_block(*each) for each in log.unreplicated.items()):
+        log = log.mark_replicated()
+    own_head = {chain_id: header.head.height} if is_own else None
+    log = log.drop_stale_remainder(progress.block_count)
+    state.step_logs[index] = log.drop_published(header.manifest, divisors, own_head)
+    state.accounts[index] = state.accounts[index].drop_model_masses()
+    state.logs[index] = state.logs[index].drop_join_remainder()
+
+
+def _add_contribution(state: ReplicaState, record: ContributionAdded) -> None:
+    for stripe in state.stripes:
+        log, values = state.logs[stripe.index], stripe.select(record.values)
+        state.logs[stripe.index] = log.add_mass(values, record.update_indexes, record.min_label, record.factor)
+    if record.update_indexes[0] == 0:
+        _mark_joined(state)
+
+
+def _has_unsent_join(state: ReplicaState, log: AuthorLog) -> bool:
+    return any(each.entry_id == EntryId(state.join_id, 0, 1) and not each.slots for each in log.entries)
+
+
+def _mark_joined(state: ReplicaState) -> None:
+    state.has_joined = True
+    if state.join_id not in state.joins:
+        state.merge_joins({state.join_id: Join(state.weight_units, 0, state.generation_number)})
+
+
+def _mark_unreplicated(log: AuthorLog, block: Block, accounts: AccountSet) -> AuthorLog:
+    """Return `log` after this peer's own `block`, which has produced `accounts`."""
+    final = [each.update_indexes for each in log.entries if each.entry_id.is_in(accounts.final_header.manifest)]
+    has_own_entry = any(each.manifest.overlaps(block.added.manifest) for each in log.list_entry_ids())
+    if not (final or has_own_entry or log.unreplicated.keys() & block.absorbed):
+        return log
+    unreplicated = log.unreplicated | {block.head.account_id: block.head.height}
+    return replace(
+        log, unreplicated=unreplicated, unreplicated_indexes=unite_ranges([log.unreplicated_indexes, *final])
+    )
+
+
+def _set_accounts(state: ReplicaState, index: int, accounts: AccountSet) -> None:
+    manifest, log = accounts.final_header.manifest, state.logs[index]
+    if log.block_remainders:
+        log = log.drop_remainders(state.accounts[index].remainders.keys() - accounts.remainders.keys())
+    own_ids = (each for each in log.list_entry_ids() if each.author_id == state.peer_id)
+    has_conflict = any(each.conflicts_with(manifest) for each in own_ids)
+    state.is_forked |= has_conflict or manifest.get_stop(state.peer_id) > log.sealed_label
+    state.accounts[index] = accounts.drop_model_masses() if state.progress[index].branches else accounts
+    if absorbed_ids := log.unreplicated.keys() - accounts.by_id.keys():
+        log = log.mark_replicated(absorbed_ids)
+    state.logs[index] = log.drop_final_entries(manifest, state.stripes[index].bounds)
+
+
+def _replace_peer_id(state: ReplicaState, peer_id: int) -> None:
+    state.peer_id, state.is_forked = peer_id, False
+    if not state.has_joined:
+        state.join_id = peer_id
+    for index, log in enumerate(state.logs):
+        doubted = log.add_slots(log.list_entry_ids(), {UNKNOWN_ACCOUNT_ID: 1})
+        state.logs[index] = replace(doubted, sealed_label=0, next_label=int(log.unsealed_indexes is not None))
+        state.step_logs[index] = replace(state.step_logs[index], issued_label=0, remainder=create_zero_mass())

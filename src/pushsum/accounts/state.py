@@ -1,0 +1,129 @@
+"""What the averaging protocol saves. It changes only through `records.apply_record`.
+
+In each stripe, the estimate is the model plus the average of all updates. The model is the progress once the swarm has
+trained, and until then the generation's model plus the average of the joined models.
+"""
+
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import numpy as np
+
+from pushsum.accounts.account import AccountSet
+from pushsum.accounts.author_log import AuthorLog
+from pushsum.accounts.branches import Progress
+from pushsum.accounts.joins import Join, JoinTotals
+from pushsum.accounts.layout import split_model
+from pushsum.accounts.step_log import StepLog
+from pushsum.accounts.sums import Sum, add_masses, create_zero_mass
+from pushsum.base.arrays import Array, Float64Array
+from pushsum.base.weights import to_float
+from pushsum.errors import CorruptDataError
+from pushsum.tensors.arithmetic import convert_to_estimate
+from pushsum.tensors.schema import TensorSchema
+from pushsum.tensors.stripes import Stripe
+
+
+@dataclass(eq=False)
+class ReplicaState:
+    schema: TensorSchema
+    # The author of new entries, and the owner of accounts. A copy of the disk replaces it.
+    peer_id: int
+    # The first `peer_id`. All copies of a disk share it, and so have one weight.
+    join_id: int
+    weight_units: int
+    # One for each stripe.
+    accounts: list[AccountSet] = field(default_factory=list)
+    logs: list[AuthorLog] = field(default_factory=list)
+    progress: list[Progress] = field(default_factory=list)
+    step_logs: list[StepLog] = field(default_factory=list)
+    # Change it only through `merge_joins`.
+    joins: dict[int, Join] = field(default_factory=dict)
+    has_joined: bool = False
+    # Whether an account or a branch has labels of `peer_id` that this disk has not issued.
+    is_forked: bool = False
+    generation_number: int = 0
+    # The generation's flat model. It is empty in generation 0, which starts from zeros.
+    base: Array = field(default_factory=create_zero_mass)
+
+    @cached_property
+    def stripes(self) -> tuple[Stripe, ...]:
+        return split_model(self.schema)
+
+    @cached_property
+    def join_totals(self) -> JoinTotals:
+        totals = JoinTotals()
+        for join in self.joins.values():
+            totals.count_join(join, 1)
+        return totals
+
+    def merge_joins(self, joins: dict[int, Join]) -> None:
+        totals = self.join_totals
+        for join_id, join in joins.items():
+            if (known := self.joins.get(join_id)) is not None:
+                totals.count_join(known, -1)
+            totals.count_join(join, 1)
+        self.joins |= joins
+
+    def start_generation(self, number: int, schema: TensorSchema, base: Array) -> None:
+        """Drop all mass, and keep only the joins."""
+        self.generation_number, self.schema, self.base = number, schema, base
+        self.stripes = split_model(schema)
+        count = len(self.stripes)
+        self.accounts, self.logs = [AccountSet()] * count, [AuthorLog()] * count
+        self.progress, self.step_logs = [Progress({})] * count, [StepLog()] * count
+
+    def get_carried_weight_units(self, stripe_index: int) -> int:
+        """Return the weight of earlier generations' joins. The accounts have it too, for a peer that lacks the map."""
+        heads = (account.head for account in self.accounts[stripe_index].by_id.values())
+        own_units = self.join_totals.sum_earlier_weight(self.generation_number)
+        return max([own_units, *(head.carried_weight_units for head in heads)])
+
+    def get_weight_units(self, stripe_index: int) -> int:
+        """Return the stripe's divisor."""
+        return max(0, self.accounts[stripe_index].total.weight_units + self.get_carried_weight_units(stripe_index))
+
+    def compute_model(self, stripe_index: int, total: Sum) -> Array:
+        """Return the stripe's estimate without the updates, if `total` is all that counts. Empty stands for zeros."""
+        if (branch := self.progress[stripe_index].merged) is not None:
+            return branch.values
+        base, mass, shared = self.stripes[stripe_index].select(self.base), total.model_mass, total.shared_model
+        if shared and shared.weight_units == total.header.weight_units and not (len(mass) or len(base)):
+            return shared.values
+        mass = add_masses(mass, shared.compute_mass()) if shared else mass
+        return add_masses(base, self.divide_mass(stripe_index, total, mass))
+
+    def compute_origin(self, stripe_index: int) -> Array:
+        """Return the values with which the stripe's first branch would start."""
+        model = self.compute_model(stripe_index, self.accounts[stripe_index].compute_total())
+        return convert_to_estimate(model, self.stripes[stripe_index].size, self.schema.estimate_dtype)
+
+    def compute_average(self, stripe_index: int, total: Sum | None = None) -> Array:
+        """Return the stripe's estimate if `total` is all that counts, by default that of the accounts."""
+        total = total or self.accounts[stripe_index].compute_total()
+        model = self.compute_model(stripe_index, total)
+        average = self.divide_mass(stripe_index, total, total.mass, total.header.author_weight_units)
+        return np.add(model, average, out=average) if len(model) and len(average) else add_masses(model, average)
+
+    def divide_mass(self, stripe_index: int, total: Sum, mass: Float64Array, min_units: int = 0) -> Float64Array:
+        weight_units = total.header.weight_units + self.get_carried_weight_units(stripe_index)
+        return mass / to_float(max(weight_units, min_units)) if weight_units > 0 else create_zero_mass()
+
+    def verify(self) -> None:
+        """Raise CorruptDataError unless every mass is finite and has the size of its stripe."""
+        lists = self.accounts, self.logs, self.progress, self.step_logs
+        if any(len(each) != len(self.stripes) for each in lists) or len(self.base) not in (0, self.schema.size):
+            raise CorruptDataError(f"the state does not have {len(self.stripes)} stripes of {self.schema.size} values")
+        for index, stripe in enumerate(self.stripes):
+            masses = [stripe.select(self.base), self.logs[index].stored_mass, self.logs[index].first_update]
+            masses.append(self.step_logs[index].remainder)
+            masses += [mass for account in self.accounts[index].by_id.values() for mass in account.list_masses()]
+            masses += [branch.values for branch in self.progress[index].branches.values()]
+            if any(len(mass) not in (0, stripe.size) or not np.isfinite(mass).all() for mass in masses):
+                raise CorruptDataError(f"a mass of stripe {index} is not {stripe.size} finite values")
+
+
+def create_state(schema: TensorSchema, peer_id: int, weight_units: int) -> ReplicaState:
+    state = ReplicaState(schema, peer_id, peer_id, weight_units)
+    state.start_generation(0, schema, create_zero_mass())
+    return state

@@ -1,0 +1,183 @@
+"""The training steps that an author keeps for one stripe, until its replica has them.
+
+An upload starts at the stop that the replica has, so a dropped step leaves no gap, and an author's labels in a branch
+are one range. Only a step that is lent to a batch of slow trainers can be published after later ones.
+In pairs, a block can have only a part of an entry. The entry then stays, and its rest precedes all later steps.
+"""
+
+from dataclasses import dataclass, field, replace
+
+import numpy as np
+
+from pushsum.accounts.author_log import IndexRange, Label, unite_ranges
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.parts import Part, find_author_parts
+from pushsum.accounts.sums import Heights, add_masses, compact_mass, create_zero_mass, decode_mass, encode_mass
+from pushsum.base.arrays import Array, Bounds
+from pushsum.base.weights import to_float
+from pushsum.compression.projection import Projector
+
+# Later steps are added to the last entry, which is not uploaded while the log is full.
+MAX_STEP_ENTRY_COUNT = 4
+_MAX_OUTCOME_COUNT = 64
+# After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
+MAX_REMAINDER_AGE_BLOCKS = 64
+
+
+@dataclass(frozen=True, slots=True)
+class StepEntry:
+    author_id: int
+    stop: Label
+    weight_units: int
+    # The encoded product of the step and its weight.
+    data: bytes
+    update_indexes: IndexRange
+    # `Progress.block_count` and the local time when it was saved.
+    base_block_count: int
+    saved_at: float
+    # For each segment, the grid's step and a bound on the mass in its whole tensor. A bound for the segment alone would
+    # show an aggregator who has changed the rows of a rare word.
+    grid_steps: tuple[float, ...] = ()
+    peaks: tuple[float, ...] = ()
+    # The fraction of it that the replica has, and the factor of its mass in the progress so far.
+    published_fraction: float = 0.0
+    # It is None if a whole branch has had the step, whose divisor its source no longer knew.
+    factor: float | None = 0.0
+    # The stop of the author's previous step.
+    start: Label = 0
+    # Empty unless it may be compressed. For each segment, the expected RMS of its upload over the whole tensor.
+    rms: tuple[float, ...] = ()
+    # No upload of a lent entry has rows of the remainder, since the steps that pass it do.
+    is_lent: bool = False
+
+    def list_rests(self, manifest: Manifest) -> list[Part]:
+        """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""
+        parts = [each for each in find_author_parts(manifest.parts, self.author_id) if self.stop <= each.stop]
+        return manifest.list_missing_parts(Part(*parts[0][:3])) if parts and parts[0].start < self.stop else []
+
+    def record_publication(self, manifest: Manifest, divisor: float | None) -> "StepEntry":
+        """Return the entry with the units that `manifest` has. A block with `divisor` has added the new ones."""
+        if not manifest.touched.count_labels(self.author_id, self.stop - 1, self.stop):
+            return self
+        fraction = 1.0 - sum(part.fraction for part in self.list_rests(manifest))
+        factor = None
+        if divisor is not None and self.factor is not None:
+            factor = self.factor + (fraction - self.published_fraction) / divisor
+        return replace(self, published_fraction=fraction, factor=factor) if fraction > self.published_fraction else self
+
+
+def combine_bounds(entries: list[StepEntry]) -> tuple[tuple[float, ...], tuple[float, ...]]:
+    """Return the `grid_steps` and the `peaks` of the sum of `entries`. A tensor of zeros has no grid."""
+    columns = list(zip(*(zip(each.grid_steps, each.peaks, strict=True) for each in entries), strict=True))
+    grid_steps = tuple(min((step for step, peak in column if peak), default=0.0) for column in columns)
+    return grid_steps, tuple(sum(peak for _, peak in column) for column in columns)
+
+
+def combine_rms(entries: list[StepEntry]) -> tuple[float, ...]:
+    """Return the `rms` of the sum of `entries`, which is empty unless each may be compressed."""
+    return tuple(map(sum, zip(*(each.rms for each in entries), strict=False)))
+
+
+@dataclass(frozen=True, slots=True, eq=False)
+class StepLog:
+    entries: tuple[StepEntry, ...] = ()
+    # The greatest stop that this disk has issued under its present peer id.
+    issued_label: int = 0
+    # For the latest entries that have left the log: their `factor`, which is 0 if they were dropped whole.
+    outcomes: tuple[tuple[IndexRange, float | None], ...] = ()
+    # The last block of this peer that has its own steps and is on no other disk yet, and those steps.
+    unreplicated: Heights = field(default_factory=dict)
+    unreplicated_indexes: IndexRange | None = None
+    # The sum of the rows of published steps that their blocks did not have, without weights. Empty stands for zeros.
+    remainder: Array = field(default_factory=create_zero_mass)
+    # The `base_block_count` of the last step.
+    last_step_block_count: int = 0
+
+    def add_entry(self, entry: StepEntry, bounds: Bounds) -> "StepLog":
+        entries, entry = self.entries, replace(entry, start=self.issued_label)
+        if len(entries) >= MAX_STEP_ENTRY_COUNT:
+            *others, last = entries
+            mass = add_masses(decode_mass(last.data, bounds), decode_mass(entry.data, bounds))
+            entries, indexes = tuple(others), (last.update_indexes[0], entry.update_indexes[1])
+            entry = replace(entry, start=last.start if last.author_id == entry.author_id else entry.start)
+            entry = replace(entry, rms=combine_rms([last, entry]))
+            grid_steps, peaks = combine_bounds([last, entry])
+            entry = replace(
+                entry, data=encode_mass(mass, bounds), update_indexes=indexes, grid_steps=grid_steps, peaks=peaks
+            )
+        return replace(
+            self, entries=(*entries, entry), issued_label=entry.stop, last_step_block_count=entry.base_block_count
+        )
+
+    def select_upload(self, manifest: Manifest, lent_count: int = 0) -> tuple[list[StepEntry], Part] | None:
+        """Return the oldest entries after the first `lent_count`, and the next part of them that `manifest` lacks."""
+        if not (entries := list(self.entries[lent_count : MAX_STEP_ENTRY_COUNT - 1])):
+            return None
+        first, author_id = entries[0], entries[0].author_id
+        entries = [entry for entry in entries if entry.author_id == author_id]
+        if rests := first.list_rests(manifest):
+            return [entry for entry in entries if entry.stop <= rests[0].stop], rests[0]
+        lent_stops = [entry.stop for entry in self.entries[:lent_count] if entry.author_id == author_id]
+        if (start := max([manifest.get_stop(author_id), *lent_stops])) >= first.stop:
+            return [first], Part(author_id, first.start, first.stop)
+        return entries, Part(author_id, start, entries[-1].stop)
+
+    def drop_published(self, manifest: Manifest, divisors: dict[int, float], own_head: Heights | None) -> "StepLog":
+        """Drop the entries that `manifest` has whole. `own_head` is the new block, if this peer wrote it.
+
+        `divisors` has, by its stop, that of the block which has added each entry.
+        """
+        entries = tuple(entry.record_publication(manifest, divisors.get(entry.stop)) for entry in self.entries)
+        published = [entry for entry in entries if entry.published_fraction == 1]
+        log = (self if entries == self.entries else replace(self, entries=entries))._drop_entries(published)
+        if own_head is None or not (published or log.unreplicated):
+            return log
+        indexes = unite_ranges([log.unreplicated_indexes, *(entry.update_indexes for entry in published)])
+        return replace(log, unreplicated=own_head if published else log.unreplicated, unreplicated_indexes=indexes)
+
+    def keep_unsent_rows(self, author_id: int, added: Manifest, projector: Projector, bounds: Bounds) -> "StepLog":
+        """Return the log after a compressed block with the manifest `added`, before `drop_published`.
+
+        An upload has the selected rows of its entries and of the remainder. The block names those rows, so they count
+        once even if the entries were also uploaded with other ones.
+        """
+        entries = [each for each in self.entries if added.count_labels(each.author_id, each.stop - 1, each.stop)]
+        if not (entries or added.get_stop(author_id)):
+            return self
+        is_lent, mask = any(entry.is_lent for entry in entries), projector.build_mask()
+        if mask.all():
+            return self if is_lent else replace(self, remainder=create_zero_mass())
+        remainder = np.zeros(bounds[-1], np.float32)
+        for entry in entries:
+            remainder += (decode_mass(entry.data, bounds) / to_float(entry.weight_units)).astype(np.float32)
+        remainder[mask] = 0
+        if len(self.remainder):
+            np.add(remainder, self.remainder, out=remainder, where=is_lent or ~mask)
+        return replace(self, remainder=compact_mass(remainder))
+
+    def drop_stale_remainder(self, block_count: int) -> "StepLog":
+        is_stale = len(self.remainder) and block_count - self.last_step_block_count > MAX_REMAINDER_AGE_BLOCKS
+        return replace(self, remainder=create_zero_mass()) if is_stale else self
+
+    def lend_oldest(self) -> "StepLog":
+        return replace(self, entries=(replace(self.entries[0], is_lent=True), *self.entries[1:]))
+
+    def drop_oldest(self) -> "StepLog":
+        return self._drop_entries(list(self.entries[:1]))
+
+    def mark_replicated(self) -> "StepLog":
+        return replace(self, unreplicated={}, unreplicated_indexes=None)
+
+    def find_factor(self, update_index: int) -> float | None:
+        return next((factor for (first, last), factor in self.outcomes if first <= update_index <= last), None)
+
+    def list_unfinished_indexes(self) -> list[IndexRange]:
+        """Return the ranges of update indexes that the loss of this disk might remove from the progress."""
+        ranges = (*(entry.update_indexes for entry in self.entries), self.unreplicated_indexes)
+        return [each for each in ranges if each is not None]
+
+    def _drop_entries(self, dropped: list[StepEntry]) -> "StepLog":
+        if not dropped:
+            return self
+        outcomes = (*self.outcomes, *((entry.update_indexes, entry.factor) for entry in dropped))[-_MAX_OUTCOME_COUNT:]
+        return replace(self, entries=tuple(each for each in self.entries if each not in dropped), outcomes=outcomes)

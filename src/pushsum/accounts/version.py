@@ -1,0 +1,16 @@
+"""How far a replica of one stripe has got."""
+
+from dataclasses import dataclass, field
+
+from pushsum.accounts.sums import Heights
+
+
+@dataclass(frozen=True, slots=True)
+class Version:
+    # By account id.
+    heights: Heights = field(default_factory=dict)
+    # The heads of the branches of progress, by chain id.
+    heads: Heights = field(default_factory=dict)
+
+    def __bool__(self) -> bool:
+        return bool(self.heights or self.heads)

@@ -1,0 +1,343 @@
+"""The author's side of one stripe's accounts: it offers the entries that its replica does not count.
+
+It seals its updates when an aggregator invites it, and saves the slot before it uploads them. It learns the outcome
+only from its replica, and offers again at each heartbeat until the entries count.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from functools import partial
+from weakref import ref
+
+import numpy as np
+
+from pushsum.accounts.account import AccountSet
+from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange
+from pushsum.accounts.grid import (
+    compute_part_steps,
+    compute_steps,
+    find_updated_segments,
+    has_excess_remainder,
+    round_update,
+)
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.records import AdoptionAdded, EntrySealed, JoinAdopted, JoinRounded, SlotsAdded
+from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.sums import Heights, Lane, SharedModel, Sum, SumHeader, Term, add_masses, merge_heights
+from pushsum.aggregation.collector import SLOT_HEIGHT_COUNT
+from pushsum.aggregation.uploader import Upload
+from pushsum.base.arrays import Float64Array
+from pushsum.base.weights import to_float
+from pushsum.codec.exact import encode_exact, round_to_grid
+from pushsum.replication.replica import Replica
+from pushsum.roster.context import Context
+from pushsum.roster.owners import OwnerTracker
+from pushsum.wire.messages.collections import Collection, UploadKind
+from pushsum.wire.messages.offers import EntryOffer, Offerer
+from pushsum.wire.messages.reports import Heartbeat
+
+# With this many entries that do not count, later updates stay in the unsealed mass, which bounds the log.
+_MAX_UNCOUNTED_COUNT = 3
+
+
+@dataclass(frozen=True, slots=True)
+class _Selection:
+    """What goes into the next upload."""
+
+    kind: UploadKind
+    entries: tuple[Entry, ...]
+    doubts: Heights
+    # Whether the unsealed updates go too. `manifest` includes them.
+    has_unsealed: bool
+    manifest: Manifest
+
+    @property
+    def has_update(self) -> bool:
+        return self.has_unsealed or any(entry.has_update for entry in self.entries)
+
+
+def seal_entry(context: Context, stripe_index: int, lane: Lane = Lane.UPDATE, weight_units: int = 0) -> None:
+    """Round the stripe's unsealed mass, and log it as an entry. The record of its first slot syncs it."""
+    data = round_mass(context, stripe_index, context.state.logs[stripe_index].unsealed_mass)
+    context.write(EntrySealed(stripe_index, data, lane, weight_units), False)
+
+
+def compute_adoption(state: ReplicaState, stripe_index: int) -> tuple[Lane, Float64Array]:
+    """Return the lane and the values of a join that leaves the stripe's estimate as it is. Empty stands for zeros."""
+    total = state.accounts[stripe_index].compute_total()
+    if not (state.progress[stripe_index].branches or state.generation_number):
+        return Lane.MODEL, state.compute_average(stripe_index, total)
+    if len(total.model_mass):
+        return Lane.MODEL, state.divide_mass(stripe_index, total, add_masses(total.model_mass, total.mass))
+    return Lane.UPDATE if len(total.mass) else Lane.MODEL, state.divide_mass(stripe_index, total, total.mass)
+
+
+def round_mass(context: Context, stripe_index: int, mass: Float64Array) -> bytes:
+    stripe = context.state.stripes[stripe_index]
+    if not len(mass):
+        return encode_exact(np.zeros(stripe.size), stripe.bounds)
+    rounded = round_update(context.state, stripe_index, context.settings.agreement_tolerance, mass, context.rng)
+    return encode_exact(rounded, stripe.bounds)
+
+
+def _merge_kinds(first: UploadKind, second: UploadKind) -> UploadKind | None:
+    """Return the kind of one upload with entries of both kinds, if they may share one.
+
+    Held entries do whatever they doubt, since other authors may need the later ones to hide theirs.
+    """
+    if not (first.needs_full_batch and second.needs_full_batch):
+        return first if first == second else None
+    doubted_ids = tuple(sorted({*first.doubted_ids, *second.doubted_ids}))
+    return replace(first, doubted_ids=doubted_ids, is_replacement=first.is_replacement or second.is_replacement)
+
+
+class Author:
+    def __init__(self, context: Context, tracker: OwnerTracker, replica: Replica, stripe_index: int) -> None:
+        self._context = context
+        self._tracker = tracker
+        self._replica = replica
+        self._stripe = context.state.stripes[stripe_index]
+        # Of the last offer: the heartbeat, the manifest with whether this peer was stopping, and the replica.
+        self._offered: tuple[Heartbeat, tuple[Manifest, bool], ref[AccountSet]] | None = None
+        # The replica against which the rounding remainder was last checked.
+        self._checked_accounts: AccountSet | None = None
+        # The entries, not yet final, that have counted at some time in this run.
+        self._counted_ids: set[EntryId] = set()
+        self._resumed_ids = self.log.list_entry_ids()
+
+    @property
+    def log(self) -> AuthorLog:
+        return self._context.state.logs[self._stripe.index]
+
+    @property
+    def has_regressed(self) -> bool:
+        """Whether an entry has dropped out of the estimate, because its tentative sum no longer counts."""
+        return any(each in self._counted_ids and not self._is_published(each) for each in self.log.list_entry_ids())
+
+    @property
+    def has_uncounted_mass(self) -> bool:
+        """Whether an update is unsealed, or the replica lacks more of an entry than the tolerance."""
+        return self.log.unsealed_indexes is not None or not all(map(self._is_published, self.log.list_entry_ids()))
+
+    @property
+    def divisor_units(self) -> int:
+        """The least divisor with which an owner may add this peer's updates."""
+        state = self._context.state
+        return min(state.weight_units, state.get_weight_units(self._stripe.index))
+
+    def list_unpublished_indexes(self) -> list[IndexRange]:
+        tolerance = self._context.settings.agreement_tolerance
+        return self.log.list_missing_indexes(self._replica.accounts.total.manifest, tolerance)
+
+    def take_offer(self, offerer: Offerer) -> EntryOffer | None:
+        """Return the offer to send now, if any."""
+        route, accounts = self._tracker.route, self._replica.accounts
+        if route is None or self._replica.synced_at is None or self._context.state.is_forked:
+            return None
+        if accounts is not self._checked_accounts:
+            self._check_replica(accounts)
+        self._doubt_resumed_entries(route.heartbeat.account_id)
+        if route.heartbeat.account_id in accounts.by_id:
+            self.round_unshared_model(route.heartbeat.account_id)
+        if (selection := self._select_entries(route.heartbeat.account_id)) is None:
+            return None
+        content = selection.manifest, offerer.is_stopping
+        if self._offered is not None and self._offered[1] == content:
+            heartbeat, _, offered_accounts = self._offered
+            # A block's heartbeat arrives before the block, which probably has these entries.
+            if heartbeat is route.heartbeat or (self._replica.is_catching_up and accounts is offered_accounts()):
+                return None
+        self._offered = route.heartbeat, content, ref(accounts)
+        return self._create_offer(offerer, selection)
+
+    def list_offers(self, offerer: Offerer, account_id: int) -> list[EntryOffer]:
+        """Return an offer for each kind of entry. Pairs mixes them all at once, since each takes long to complete."""
+        return [self._create_offer(offerer, each) for each in self._list_selections(account_id)]
+
+    def prepare_upload(self, collection: Collection) -> Upload | None:
+        selection = None if self._context.state.is_forked else self._select_upload(collection)
+        if selection is not None and selection.has_unsealed:
+            seal_entry(self._context, self._stripe.index)
+            selection = self._select_upload(collection)
+        if selection is None:
+            return None
+        has_own_update = any(entry.has_update and entry.update_indexes for entry in selection.entries)
+        author_units = self._context.state.weight_units * has_own_update
+        total = Sum(SumHeader(doubts=selection.doubts, author_weight_units=author_units))
+        counted, bounds = self._replica.accounts.total.manifest, self._stripe.bounds
+        terms = tuple(term for entry in selection.entries for term in entry.list_missing_terms(counted, bounds))
+        for term in terms:
+            total += Sum(term.header, term.mass if term.part.is_whole else self._round_part(term))
+        commit = partial(self._save_slot, collection, selection.entries)
+        if not selection.has_update:
+            return Upload(selection.kind, total.header, total.mass, False, commit, terms)
+        context = self._context
+        steps = compute_steps(context.state, self._stripe.index, context.settings.agreement_tolerance, total.mass)
+        segments = find_updated_segments(self._stripe, total.mass, steps)
+        return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments)
+
+    def _round_part(self, term: Term) -> Float64Array:
+        """Return the mass of `term` on a grid, which masks need."""
+        steps = compute_part_steps(self._context.state, self._stripe.index, term.mass)
+        return round_to_grid(term.compute_mass(), self._stripe.bounds, steps, self._context.rng)
+
+    def round_unshared_model(self, account_id: int | None) -> None:
+        """Turn a joined model into mass, unless it is the shared model of `account_id` and in no doubt."""
+        for entry in self.log.entries:
+            if entry.lane is Lane.SHARED_MODEL and (account_id is None or not self._is_shared(entry, account_id)):
+                shared = SharedModel.from_bytes(entry.data, self._stripe.size, entry.weight_units)
+                mass, index = shared.compute_mass(), self._stripe.index
+                # If an earlier upload may count, it has the exact mass, and a remainder would be in excess.
+                data = (
+                    encode_exact(mass, self._stripe.bounds) if entry.slots else round_mass(self._context, index, mass)
+                )
+                self._context.write(JoinRounded(self._stripe.index, entry.entry_id, data), False)
+
+    def _is_shared(self, entry: Entry, account_id: int) -> bool:
+        account = self._replica.accounts.by_id.get(account_id)
+        shared = account and account.final.shared_model
+        doubts = self._find_doubts(entry, entry.entry_id.manifest, account_id)
+        return bool(shared and shared.digest == entry.model_digest and not doubts)
+
+    def _doubt_resumed_entries(self, account_id: int) -> None:
+        """If this disk was restored, the original may have sent them to an account that nobody here knows of."""
+        heights = self._replica.unconfirmed_heights
+        if self._resumed_ids and heights and account_id not in heights:
+            slots = {key: height + SLOT_HEIGHT_COUNT for key, height in heights.items()}
+            self._context.save_record(SlotsAdded(self._stripe.index, self._resumed_ids, slots))
+            self._resumed_ids = ()
+
+    def _save_slot(self, collection: Collection, entries: tuple[Entry, ...]) -> bool:
+        # An entry that has changed since the MemberReply may have a doubt that the sum would lack.
+        if is_unchanged := all(entry in self.log.entries for entry in entries):
+            entry_ids, slot = (
+                tuple(entry.entry_id for entry in entries),
+                {collection.account_id: collection.last_height},
+            )
+            self._context.counters["repeated_uploads"] += any(entry.has_update and entry.slots for entry in entries)
+            self._context.save_record(SlotsAdded(self._stripe.index, entry_ids, slot))
+        return is_unchanged
+
+    def _adopt_updates(self) -> None:
+        """Add the mass with which this peer's weight leaves the updates of a trained swarm as they were."""
+        context, state, index = self._context, self._context.state, self._stripe.index
+        mass, other_units = (
+            self._replica.accounts.compute_total().mass,
+            state.get_weight_units(index) - state.weight_units,
+        )
+        is_needed = self._replica.progress.branches and len(mass) and other_units > 0
+        data = round_mass(context, index, mass * (state.weight_units / other_units)) if is_needed else b""
+        context.write(AdoptionAdded(index, data), False)
+        if data:
+            seal_entry(context, index)
+
+    def _adopt_trained_model(self) -> None:
+        """Replace an unsent joined model, of which only the weight would count and dilute the updates."""
+        context, index = self._context, self._stripe.index
+        for entry in self.log.entries:
+            if entry.lane is Lane.SHARED_MODEL or (entry.lane is Lane.MODEL and not entry.slots):
+                lane, values = compute_adoption(context.state, index)
+                data = round_mass(context, index, values * to_float(entry.weight_units))
+                if (lane, data) != (entry.lane, entry.data):
+                    context.write(JoinAdopted(index, entry.entry_id, lane, data), False)
+
+    def _check_replica(self, accounts: AccountSet) -> None:
+        """Note which entries count, and seal a remainder that is too large for the model in `accounts`."""
+        context, entry_ids = self._context, self.log.list_entry_ids()
+        self._counted_ids = {each for each in entry_ids if each in self._counted_ids or self._is_published(each)}
+        self._checked_accounts = accounts
+        if self.log.needs_adoption:
+            self._adopt_updates()
+        if self._replica.progress.branches:
+            self._adopt_trained_model()
+        if (
+            self.log.unsealed_indexes
+            and accounts.total.manifest.get_stop(context.state.peer_id) > self.log.sealed_label
+        ):
+            # A copy of this disk has sent some of them. Only an entry can be found in its sum, or replace that.
+            seal_entry(context, self._stripe.index)
+        tolerance = context.settings.agreement_tolerance
+        if not self.has_uncounted_mass and has_excess_remainder(context.state, self._stripe.index, tolerance):
+            context.counters["remainders_sealed"] += 1
+            seal_entry(self._context, self._stripe.index)
+
+    def _list_uncounted(self) -> list[Entry]:
+        manifest = self._replica.accounts.total.manifest
+        return [entry for entry in self.log.entries if not entry.entry_id.is_in(manifest)]
+
+    def _is_published(self, entry_id: EntryId) -> bool:
+        return entry_id.is_in(self._replica.accounts.total.manifest, self._context.settings.agreement_tolerance)
+
+    def _create_offer(self, offerer: Offerer, selection: _Selection) -> EntryOffer:
+        index, has_update = self._stripe.index, selection.has_update
+        offer = offerer.create_offer(index, selection.manifest, selection.kind, has_update=has_update)
+        return replace(offer, divisor_units=self.divisor_units) if has_update else offer
+
+    def _select_upload(self, collection: Collection) -> _Selection | None:
+        if self._context.settings.mixing != "pairs":
+            return self._select_entries(collection.account_id)
+        return next(
+            (each for each in self._list_selections(collection.account_id) if each.kind == collection.kind), None
+        )
+
+    def _list_selections(self, account_id: int) -> list[_Selection]:
+        selections: list[_Selection] = []
+        while (selection := self._select_entries(account_id, [each.kind for each in selections])) is not None:
+            selections.append(selection)
+            # Until its weight counts, this peer's updates would be magnified.
+            if any(each.weight_units and not self._is_published(each.entry_id) for each in selection.entries):
+                break
+        return selections
+
+    def _select_entries(self, account_id: int, skipped_kinds: Sequence[UploadKind] = ()) -> _Selection | None:
+        """Return the oldest entry that does not count, with all others of its kind, for the account `account_id`."""
+        log, uncounted = self.log, self._list_uncounted()
+        selection: _Selection | None = None
+        for entry in uncounted:
+            manifest = entry.entry_id.find_missing(self._replica.accounts.total.manifest)
+            doubts = self._find_doubts(entry, manifest, account_id)
+            # An owner that is alive soon decides the doubt, or hands its account over.
+            if any(key != account_id and self._tracker.is_alive(key) for key in doubts):
+                return selection
+            if entry.lane is Lane.SHARED_MODEL and not self._is_shared(entry, account_id):
+                return selection
+            is_replacement = entry.entry_id.conflicts_with(self._replica.accounts.total.manifest)
+            kind = UploadKind(
+                entry.lane,
+                tuple(sorted(doubts)),
+                is_replacement,
+                entry.has_update and self._holds_updates,
+                entry.model_digest,
+            )
+            if kind in skipped_kinds:
+                continue
+            if selection is None:
+                selection = _Selection(kind, (entry,), doubts, False, manifest)
+            elif (merged := _merge_kinds(selection.kind, kind)) and not manifest.overlaps(selection.manifest):
+                doubts = merge_heights(selection.doubts, doubts)
+                selection = _Selection(
+                    merged, (*selection.entries, entry), doubts, False, selection.manifest | manifest
+                )
+        if log.unsealed_indexes is None:
+            return selection
+        kind = UploadKind(Lane.UPDATE, needs_full_batch=self._holds_updates)
+        if (
+            kind in skipped_kinds
+            or sum(not self._is_published(each.entry_id) for each in uncounted) >= _MAX_UNCOUNTED_COUNT
+        ):
+            return selection
+        selection = selection or _Selection(kind, (), {}, False, Manifest())
+        if _merge_kinds(selection.kind, kind) is None:
+            return selection
+        manifest = Manifest.from_range(self._context.state.peer_id, log.sealed_label, log.next_label)
+        return replace(selection, has_unsealed=True, manifest=selection.manifest | manifest)
+
+    @property
+    def _holds_updates(self) -> bool:
+        return self._context.settings.small_batch_policy == "hold"
+
+    def _find_doubts(self, entry: Entry, manifest: Manifest, account_id: int) -> Heights:
+        """Return the slots that may have the units `manifest` of `entry`. The owner of `account_id` checks its own."""
+        accounts = self._replica.accounts
+        undecided = {key: height for key, height in accounts.find_unreached(entry.slots).items() if key != account_id}
+        return merge_heights(undecided, accounts.find_tentative_holders(manifest))

@@ -1,0 +1,126 @@
+"""A member's side of a batch, for one stripe and every lane.
+
+author <-- MemberRequest -- aggregator      replies with the header of its entries, and its mask key
+author <-- MassRequest ---- aggregator      commits the upload, and replies with the masked mass
+author <-- MassRequest ---- aggregator      only if the sum has wrapped: replies with a refinement of that mass
+"""
+
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, replace
+
+from pushsum.accounts.sums import Lane, SumHeader, Term, create_zero_mass
+from pushsum.base.arrays import Float64Array
+from pushsum.codec.exact import encode_exact
+from pushsum.codec.fixed_point import FixedPoint, Segments, convert_to_fixed_point
+from pushsum.codec.masked_sums import MaskedUpload, measure_extent
+from pushsum.codec.masking import MaskKeys
+from pushsum.roster.context import Context
+from pushsum.rpc.calls import Request
+from pushsum.wire.messages.batches import MaskPlan, MassRequest, MemberReply
+from pushsum.wire.messages.collections import Collection, UploadKind
+from pushsum.wire.messages.handover import Confirmation
+from pushsum.wire.messages.shares import CallBody
+
+# A batch of slow members takes several rounds, and its aggregator asks for a refinement only then.
+_REFINEMENT_ROUNDS = 30
+# A member has one upload at a time for each lane, and one more that it has lent.
+_Queue = tuple[Lane, bool]
+
+
+@dataclass(frozen=True, slots=True)
+class Upload:
+    """What a `MemberReply` promises."""
+
+    kind: UploadKind
+    header: SumHeader
+    mass: Float64Array
+    # Whether it is private, and hides the others in its batch.
+    has_update: bool
+    # Saves what must be on disk before the mass is sent. It returns False if the entries have changed.
+    commit: Callable[[], bool]
+    # What `header` and `mass` are the sum of.
+    terms: tuple[Term, ...]
+    # From `grid.find_updated_segments`. If it is empty, any other update hides this one.
+    updated_segments: bytes = b""
+    # One that holds `mass`, in place of that which `measure_extent` would give.
+    extent: bytes = b""
+
+
+class Uploader:
+    def __init__(
+        self,
+        context: Context,
+        get_keys: Callable[[], MaskKeys],
+        sources: Mapping[Lane, Callable[[Collection], Upload | None]],
+    ) -> None:
+        self._context = context
+        self._get_keys = get_keys
+        self._sources = sources
+        # Each upload without its float64 masses, and its integers, which usually take a quarter of the memory.
+        self._promised: dict[_Queue, tuple[Collection, Upload, FixedPoint]] = {}
+        # The last masked upload of each queue, and the time until which it is kept for refinements.
+        self._sent: dict[_Queue, tuple[MaskPlan, MaskedUpload, float]] = {}
+
+    def remove_expired_uploads(self) -> None:
+        self._sent = {queue: each for queue, each in self._sent.items() if self._context.clock.now < each[2]}
+
+    def handle_member_request(self, request: Request[CallBody], collection: Collection) -> None:
+        self._promised.pop(_get_queue(collection), None)
+        upload = self._sources[collection.kind.lane](collection)
+        if upload is None or not _fits_collection(upload.kind, collection.kind):
+            request.refuse()
+            return
+        bounds = self._context.get_bounds(collection)
+        mass = convert_to_fixed_point(upload.mass, Segments(bounds))
+        extent = upload.extent or measure_extent(mass, bounds)
+        self._promised[_get_queue(collection)] = collection, replace(upload, mass=create_zero_mass(), terms=()), mass
+        public_key = self._get_keys().public_key
+        request.send_reply(MemberReply(upload.header, upload.has_update, public_key, extent, upload.updated_segments))
+
+    def handle_mass_request(self, request: Request[CallBody], body: MassRequest) -> bool:
+        """Answer `request`, and return whether the answer is an upload."""
+        context, lane, bounds = self._context, body.collection.kind.lane, self._context.get_bounds(body.collection)
+        queue = _get_queue(body.collection)
+        if (refinement := body.refinement) is not None:
+            if queue in self._sent and self._sent[queue][0] == body.masks:
+                data = self._sent[queue][1].encode_refinement(refinement.refinement_index, refinement.frame_bitmap)
+                request.send_reply(Confirmation(), [data])
+            else:
+                request.refuse()
+            return False
+        if queue not in self._promised or self._promised[queue][0] != body.collection:
+            request.refuse()
+            return False
+        _, upload, mass = self._promised.pop(queue)
+        is_full = body.masks is not None and body.update_count >= context.settings.min_aggregation_count
+        is_hidden = is_full and body.segment_update_count >= context.settings.min_aggregation_count
+        may_upload = is_hidden if context.settings.small_batch_policy == "hold" else is_full
+        if (upload.kind.needs_full_batch and not may_upload) or not upload.commit():
+            request.refuse()
+            return False
+        if body.masks is None:
+            data = encode_exact(mass.compute_values(Segments(bounds)), bounds)
+        else:
+            seeds = self._get_keys().derive_seeds(body.masks.batch_id, body.masks.previous_key, body.masks.next_key)
+            masked = MaskedUpload(mass, bounds, body.masks.batch_format, seeds)
+            self._sent[queue] = body.masks, masked, context.clock.now + _REFINEMENT_ROUNDS * context.clock.period_s
+            data = masked.encode()
+        request.send_reply(Confirmation(), [data])
+        context.counters.update(["uploads", "shares_sent"])
+        context.counters["aggregated_uploads"] += upload.has_update and is_hidden
+        if upload.has_update and not is_hidden and context.settings.upload_mode == "masked" and context.connections:
+            context.counters["exposed_uploads"] += 1
+        if lane is Lane.MODEL and body.masks is None and context.connections and mass.integers.any():
+            context.counters["unmasked_join_uploads"] += 1
+        return True
+
+
+def _get_queue(collection: Collection) -> _Queue:
+    return collection.kind.lane, collection.kind.has_lenders
+
+
+def _fits_collection(kind: UploadKind, collection_kind: UploadKind) -> bool:
+    """`needs_full_batch` may differ, since the member checks the size of its batch by itself."""
+    has_same_lane = (kind.lane, kind.model_digest) == (collection_kind.lane, collection_kind.model_digest)
+    has_fewer_doubts = set(kind.doubted_ids) <= set(collection_kind.doubted_ids)
+    return has_same_lane and has_fewer_doubts and kind.is_replacement <= collection_kind.is_replacement

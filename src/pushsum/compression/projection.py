@@ -1,0 +1,126 @@
+"""The form in which all members of a collection upload their steps, and in which its block has their sum.
+
+A compressed segment becomes its selected rows, rotated, in units of the segment's grid step. The rotation makes the
+values Gaussian, so they fit a small modulus, and no size shows which rows a member has changed.
+A projection for sparse rows appends a segment of *row counts*: for each row, how many members have changed it.
+"""
+
+import math
+import zlib
+from dataclasses import dataclass, replace
+from functools import lru_cache
+from itertools import accumulate, pairwise
+from typing import Annotated
+
+import numpy as np
+
+from pushsum.base.arrays import Array, Bounds, Float64Array
+from pushsum.base.constraints import Range
+from pushsum.codec.packing import Reader, compress_bytes
+from pushsum.codec.rotation import compute_rotated_size, invert_rotation, rotate_segment
+from pushsum.compression.rows import RowLayout, get_row_layout
+from pushsum.errors import ProtocolError
+from pushsum.tensors.schema import TensorSchema
+from pushsum.tensors.stripes import Stripe
+
+MIN_GRID_STEP, MAX_GRID_STEP = 1e-100, 1e70
+# `invert_rotation` is bit-exact up to this magnitude.
+MAX_INTEGER = 2.0**40
+
+
+@dataclass(frozen=True, slots=True)
+class Projection:
+    # A compressed bitmap of the selected rows.
+    rows: bytes
+    # For each segment. 0 marks one that is not compressed. A further one is the step weight of a row count of 1.
+    grid_steps: tuple[Annotated[float, Range(0, MAX_GRID_STEP)], ...]
+
+    @classmethod
+    def from_rows(cls, is_selected: Array, grid_steps: Float64Array) -> "Projection":
+        return cls(compress_bytes(np.packbits(is_selected), zlib.Z_RLE), tuple(grid_steps.tolist()))
+
+
+class Projector:
+    """Converts between the masses of a stripe with `layout` and their form under `projection`."""
+
+    def __init__(self, projection: Projection, layout: RowLayout) -> None:
+        """Raise ProtocolError unless `projection` fits `layout`, and selects all rows that are not compressible."""
+        reader, row_count, grid_steps = Reader(projection.rows), len(layout.sizes), np.array(projection.grid_steps)
+        self.is_selected = np.unpackbits(reader.read_compressed(-(-row_count // 8)), count=row_count).view(np.bool_)
+        reader.check_exhausted()
+        self.has_row_counts = len(grid_steps) == len(layout.bounds) and bool(grid_steps[-1] >= MIN_GRID_STEP)
+        self.grid_steps = grid_steps = grid_steps[:-1] if self.has_row_counts else grid_steps
+        if not np.array_equal(grid_steps >= MIN_GRID_STEP, layout.is_compressible) or (
+            grid_steps[~layout.is_compressible].any()
+            or not self.is_selected[np.repeat(~layout.is_compressible, np.diff(layout.bounds))].all()
+        ):
+            raise ProtocolError("a projection must have a grid step for each compressible segment, and all other rows")
+        self.projection, self.layout = projection, layout
+        self.counts = np.add.reduceat(layout.sizes * self.is_selected, layout.bounds[:-1], dtype=np.int64).tolist()
+        # No segment may be empty.
+        sizes = [
+            compute_rotated_size(max(1, count)) if step else count
+            for count, step in zip(self.counts, grid_steps, strict=True)
+        ]
+        self.mass_bounds: Bounds = tuple(accumulate(sizes, initial=0))
+        self.bounds: Bounds = self.mass_bounds + (sum(sizes) + row_count,) * self.has_row_counts
+
+    def build_mask(self) -> Array:
+        """Return whether each value of the stripe is selected."""
+        return np.repeat(self.is_selected, self.layout.sizes)
+
+    def project_mass(self, mass: Array) -> Float64Array:
+        """Return the selected rows of `mass` in their projected form, not yet rounded and without row counts."""
+        selected, values = mass[self.build_mask()], np.zeros(self.mass_bounds[-1])
+        for source, target, step in self._list_segments():
+            values[target] = rotate_segment(selected[source]) / step if step else selected[source]
+        return values
+
+    def expand_mass(self, values: Float64Array) -> Float64Array:
+        """Invert `project_mass`, with the same bits on every machine. Raise ProtocolError for invalid integers."""
+        if not len(values):
+            return values
+        selected, mask = np.empty(sum(self.counts)), self.build_mask()
+        for source, target, step in self._list_segments():
+            part = values[target]
+            if step and not (np.abs(part).max() <= MAX_INTEGER and (np.rint(part) == part).all()):
+                raise ProtocolError(f"a compressed segment must have integers of at most {MAX_INTEGER:g}")
+            selected[source] = invert_rotation(part, step, source.stop - source.start) if step else part
+        mass = np.zeros(len(mask))
+        mass[mask] = selected
+        return mass
+
+    def compute_row_weights(self, values: Float64Array) -> Float64Array | None:
+        """Return the weight of the steps that have changed each row, or None if `values` has no row counts."""
+        if not (self.has_row_counts and len(values)):
+            return None
+        counts: Float64Array = values[self.mass_bounds[-1] :].clip(0, MAX_INTEGER)
+        return counts * self.projection.grid_steps[-1]
+
+    def coarsen_sum(self, values: Float64Array, step_ratio: float) -> tuple[Projection, Float64Array]:
+        """Round each compressed segment of `values` to `step_ratio` times its RMS, unless its grid is coarser."""
+        values, grid_steps = values.copy(), list(self.projection.grid_steps)
+        for index, (start, stop) in enumerate(pairwise(self.mass_bounds)):
+            if grid_steps[index]:
+                part = values[start:stop].clip(-MAX_INTEGER, MAX_INTEGER, out=values[start:stop])
+                factor = max(1.0, step_ratio * math.sqrt(np.square(part).mean()))
+                np.rint(part / factor, out=part)
+                grid_steps[index] = min(MAX_GRID_STEP, grid_steps[index] * factor)
+        return replace(self.projection, grid_steps=tuple(grid_steps)), values
+
+    def _list_segments(self) -> list[tuple[slice, slice, float]]:
+        """Return the range among the selected values, the projected range and the step of each nonempty segment."""
+        ranges = zip(pairwise(accumulate(self.counts, initial=0)), pairwise(self.mass_bounds), strict=True)
+        return [
+            (slice(*source), slice(*target), step)
+            for (source, target), step in zip(ranges, self.grid_steps.tolist(), strict=True)
+            if source[0] < source[1]
+        ]
+
+
+def get_projector(schema: TensorSchema, stripe: Stripe, projection: Projection) -> Projector:
+    """Raise ProtocolError unless `projection` fits `stripe`."""
+    return _create_projector(projection, get_row_layout(schema, stripe))
+
+
+_create_projector = lru_cache(maxsize=32)(Projector)

@@ -1,0 +1,74 @@
+"""This peer and those that it has met, as the overlay and an audit need them."""
+
+from pushsum.base.contacts import Contact, SavedContacts
+from pushsum.base.limits import BoundedDict
+from pushsum.core.writer import RecordWriter
+from pushsum.tensors.schema import TensorSchema
+from pushsum.wire.messages.connection import Stage
+
+_MAX_RECENT_PEER_COUNT = 64
+# New peers wait for a trained swarm's model, so it must not be the first block, which may be on only one disk.
+_MIN_TRAINED_BLOCK_COUNT = 4
+
+
+class KnownPeers:
+    """The `LocalPeer` of the state of `writer`."""
+
+    def __init__(self, writer: RecordWriter) -> None:
+        self._writer = writer
+        self.swarm_id = writer.state.swarm_id
+        self.incarnation = 0
+        # By peer id, those that have connected last in this run, and have not announced a departure.
+        self._recent = BoundedDict[int, Contact](_MAX_RECENT_PEER_COUNT)
+        # The saved view. The overlay drops a contact that fails, but an audit must still call it provisional.
+        self._resumed = {each.peer_id: each for each in writer.state.contacts.view}
+
+    @property
+    def schema(self) -> TensorSchema:
+        return self._writer.state.schema
+
+    @property
+    def generation_number(self) -> int:
+        return self._writer.state.generation_number
+
+    @property
+    def peer_id(self) -> int:
+        return self._writer.state.replica.peer_id
+
+    @property
+    def stage(self) -> Stage:
+        state = self._writer.state
+        if any(each.block_count >= _MIN_TRAINED_BLOCK_COUNT for each in state.replica.progress):
+            return Stage.TRAINED
+        return Stage.JOINED if state.pending_join is None else Stage.NEW
+
+    @property
+    def saved_contacts(self) -> SavedContacts:
+        return self._writer.state.contacts
+
+    def set_incarnation(self, incarnation: int) -> None:
+        self.incarnation = incarnation
+
+    def record_contact(self, contact: Contact) -> None:
+        self._recent.put(contact.peer_id, contact)
+
+    def record_departure(self, peer_id: int) -> None:
+        self._recent.pop(peer_id, None)
+        self._resumed.pop(peer_id, None)
+
+    def save_contacts(self, contacts: SavedContacts) -> None:
+        self._writer.write_record(contacts)
+
+    def has_peer_left(self, peer_id: int) -> bool:
+        """Return False for a copied directory, whose id is that of no join."""
+        join = self._writer.state.replica.joins.get(peer_id)
+        return join is not None and join.has_left
+
+    def get_last_address(self, peer_id: int) -> str | None:
+        return self._recent[peer_id].address if peer_id in self._recent else None
+
+    def list_resumed_contacts(self) -> list[Contact]:
+        return list(self._resumed.values())
+
+    def list_partners(self) -> list[Contact]:
+        return list(reversed(self._recent.values()))

@@ -1,0 +1,1 @@
+"""The averaging protocol as one object, and the handover before a stop."""

@@ -1,0 +1,401 @@
+"""The role of owner for one stripe: opening an account, settling sums into it, and passing it on.
+
+The role follows from the replica and from the preferred owner that is alive:
+
+| Preferred account | This peer |
+|---|---|
+| None | Opens an account after a random delay, or resumes one that it owns |
+| Its own | Absorbs its other accounts, settles sums, sends heartbeats, and in time transfers it to a neighbor |
+| Another peer's | Transfers each account that it owns to that peer |
+
+Nobody takes over the account of a silent owner. A transfer is a block, so it is saved before anyone learns of it.
+"""
+
+import math
+from dataclasses import dataclass, replace
+from weakref import ref
+
+from pushsum.accounts.account import AccountSet, Block, Head
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.sums import Heights, Lane, Sum, encode_mass
+from pushsum.aggregation.collector import Collector, OpenCollection
+from pushsum.aggregation.tasks import Tasks
+from pushsum.base.contacts import Contact
+from pushsum.engine.remainders import RemainderKeeper
+from pushsum.progress.step_writer import StepWriter
+from pushsum.replication.replica import Replica
+from pushsum.roster.context import Context
+from pushsum.roster.neighbors import Neighbor, Neighbors
+from pushsum.roster.owners import OwnerTracker
+from pushsum.rpc.calls import Call
+from pushsum.wire.messages.collections import Capability, Collection
+from pushsum.wire.messages.handover import OwnershipRequest
+from pushsum.wire.messages.offers import EntryOffer
+from pushsum.wire.messages.reports import Heartbeat
+from pushsum.wire.messages.shares import CallBody
+
+# The rounds with offers after which an owner passes the role on.
+_TERM_ROUND_COUNT = 16
+# No owner passes the role on sooner, unless it is stopping. Reports of the load are stale until then.
+_MIN_TERM_ROUNDS = 2
+_TRANSFER_ROUNDS = _CONSENT_ROUNDS = 3
+# An owner whose collection of fast authors takes this long may have a slow link, and avoids the role for a while.
+_STALL_ROUNDS, _AVOIDANCE_ROUNDS = 4, 360
+# A successor has run for this long, or for half as long as the owner. That excludes a peer in a crash loop.
+_MIN_UPTIME_ROUNDS = 12
+# The number of peers that open an account doubles in each step, until a heartbeat stops them. A step is the shorter of
+# these rounds and this fraction of the timeout, which grows with the round trips.
+_FAILOVER_STEP_ROUNDS, _FAILOVER_STEP_TIMEOUTS = 0.4, 0.25
+# If more peers start together, several open accounts, and every peer would download each one's unrounded model.
+_MAX_FOUNDER_COUNT = 4
+# An account id is the swarm round of its opening above this many random bits, so that the oldest is preferred.
+_RANDOM_ID_BIT_COUNT = 40
+
+
+@dataclass(frozen=True, slots=True)
+class Situation:
+    """What all stripes of one peer have in common."""
+
+    capability: Capability
+    is_alone: bool
+    member_count: int
+    owned_stripe_indexes: tuple[int, ...]
+    # The peer's rank for a failover, as a fraction of `member_count`.
+    rank_fraction: float
+    # Whether any stripe has `Ownership.has_stalled`.
+    has_stalled: bool = False
+    # Whether the swarm has trained, and this peer has none of that. A first branch would mix its own model into it.
+    awaits_model: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class Term:
+    """What exists while this peer owns the preferred account."""
+
+    account_id: int
+    started_at: float
+    collector: Collector
+    step_writer: StepWriter
+
+    @property
+    def collectors(self) -> tuple[Collector, ...]:
+        return self.collector, self.step_writer
+
+
+class Ownership:
+    def __init__(
+        self,
+        context: Context,
+        neighbors: Neighbors,
+        tracker: OwnerTracker,
+        replica: Replica,
+        tasks: Tasks,
+        stripe_index: int,
+    ) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        self._tracker = tracker
+        self._replica = replica
+        self._tasks = tasks
+        self._stripe = context.state.stripes[stripe_index]
+        self.remainders = RemainderKeeper(context, neighbors, tracker, stripe_index)
+        self.term: Term | None = None
+        self._ownerless_since: float | None = None
+        self._transfer: Call[CallBody] | None = None
+        self._transfer_at = self._stalled_at = -math.inf
+        # The replica whose tentative sums were last decided.
+        self._decided_accounts: ref[AccountSet] | None = None
+        # The accounts and heights of the last transfer, and the time until which a stop waits for it to spread.
+        self._transferred: tuple[Heights, float] = {}, -math.inf
+
+    @property
+    def owned_ids(self) -> list[int]:
+        """Without the accounts of an earlier run that may have grown since, which this peer would fork."""
+        owned_ids = self._replica.accounts.list_owned_ids(self._context.state.peer_id)
+        return [each for each in owned_ids if each not in self._replica.unconfirmed_heights]
+
+    @property
+    def has_stalled(self) -> bool:
+        clock = self._context.clock
+        return clock.now < self._stalled_at + _AVOIDANCE_ROUNDS * clock.period_s
+
+    @property
+    def is_transfer_spreading(self) -> bool:
+        """Whether no neighbor has the last transfer yet. If this peer stopped now, nobody would own the account."""
+        (heights, until), index = self._transferred, self._stripe.index
+        if not heights or self._context.clock.is_due(until):
+            return False
+        versions = [each.versions[index] for each in self._neighbors.list_reporting() if index in each.versions]
+        known_ids = self._replica.accounts.heights.keys() & heights
+        return any(all(each.heights.get(key, 0) < heights[key] for each in versions) for key in known_ids)
+
+    def handle_offer(self, term: Term, offer: EntryOffer) -> None:
+        if offer.kind.lane is not Lane.STEP:
+            term.collector.handle_offer(offer)
+            return
+        # The first step block fixes the model from which the swarm trains. Until this peer has the author's model, the
+        # offer only shows that the author is training.
+        heights, replica = offer.base_heights, self._replica
+        has_base = replica.progress.branches or (heights is not None and not replica.accounts.find_unreached(heights))
+        term.step_writer.handle_offer(offer if has_base else replace(offer, manifest=Manifest()))
+
+    def advance(self, situation: Situation) -> list[Contact]:
+        """Take every step that is possible. Return the holders that probably have the mass of a new block."""
+        self._finish_transfer(is_slow=situation.capability is Capability.SLOW)
+        if self._tracker.route is None:
+            self._advance_failover(situation)
+        else:
+            self._ownerless_since = None
+        self._update_term()
+        if (term := self.term) is None:
+            self.remainders.advance()
+            route = self._tracker.route
+            if route and self.owned_ids and not self._replica.is_catching_up:
+                self._start_transfer(route.heartbeat.owner)
+            return []
+        holders: list[Contact] = []
+        for finished, total in term.collector.take_finished():
+            self._settle_sum(finished.collection, total)
+            holders += finished.holders[1:]
+            self._record_duration(finished)
+        for finished, total in term.step_writer.take_finished():
+            term.step_writer.settle_sum(total, finished.collection.kind.projection)
+            holders += finished.holders[1:]
+            self._record_duration(finished)
+        term.step_writer.merge_branches()
+        self._tidy_account(term.account_id)
+        self.remainders.advance()
+        self._send_heartbeat(term.account_id)
+        successor = self._choose_successor(situation, term)
+        # A slow owner's collections could take longer than their retries.
+        is_urgent = successor is not None and situation.capability <= Capability.SLOW < successor.capability
+        is_urgent |= situation.capability is Capability.UNAVAILABLE
+        if successor is not None and (is_urgent or not any(each.is_collecting for each in term.collectors)):
+            self._start_transfer(successor.contact)
+        # A block of an isolated peer would show its own updates to everyone.
+        if situation.is_alone or self._neighbors.linked:
+            is_draining = successor is not None or self._transfer is not None
+            term.collector.start_due_collections(is_alone=situation.is_alone, is_draining=is_draining)
+            # The first step block needs a join. In pairs, it can also have steps whose offers this peer has not seen.
+            has_base = self._replica.progress.branches or not (self._replica.is_catching_up or situation.awaits_model)
+            if has_base and self._context.state.get_weight_units(self._stripe.index):
+                term.step_writer.start_due_collections(is_alone=situation.is_alone, is_draining=is_draining)
+        return holders
+
+    def _record_duration(self, finished: OpenCollection) -> None:
+        """An epoch in pairs is long whatever its owner's link."""
+        clock = self._context.clock
+        is_late = clock.now > finished.started_at + _STALL_ROUNDS * clock.period_s
+        if is_late and not finished.is_slow and self._tasks.epochs is None:
+            self._stalled_at = clock.now
+
+    def _update_term(self) -> None:
+        route, account_id = self._tracker.route, None
+        if route is not None and route.heartbeat.account_id in self.owned_ids:
+            # A restored disk may own the account only at an old height.
+            is_behind = self._replica.accounts.heights[route.heartbeat.account_id] < route.heartbeat.height
+            account_id = None if is_behind else route.heartbeat.account_id
+        if self.term is not None and self.term.account_id != account_id:
+            for collector in self.term.collectors:
+                collector.cancel()
+            self.term = None
+        if self.term is None and account_id is not None and not self._replica.is_catching_up:
+            context, index = self._context, self._stripe.index
+            step_writer = StepWriter(context, self._tasks, self._replica, index, account_id)
+            self.term = Term(
+                account_id, context.clock.now, Collector(context, self._tasks, index, account_id), step_writer
+            )
+
+    def _advance_failover(self, situation: Situation) -> None:
+        context, clock = self._context, self._context.clock
+        if not context.state.has_joined or not (situation.is_alone or self._neighbors.list_reporting()):
+            self._ownerless_since = None
+            return
+        if self._ownerless_since is None:
+            self._ownerless_since = clock.now
+        owned_ids, step_count = self.owned_ids, 1.0
+        if not owned_ids:
+            step_count += math.log2(1 + situation.rank_fraction * situation.member_count)
+            step_count += 3 * (situation.capability < Capability.BUDGETED)
+        failure_s = context.connections.timeouts.failure_s
+        step_s = min(_FAILOVER_STEP_ROUNDS * clock.period_s, _FAILOVER_STEP_TIMEOUTS * failure_s)
+        step_s *= context.connections.requests.overload_factor
+        is_due = situation.is_alone or clock.is_due(self._ownerless_since + step_count * step_s)
+        # A peer that is cut off misses the heartbeats before its connections time out.
+        heard_after = self._ownerless_since - failure_s
+        if not is_due or self._replica.is_catching_up:
+            return
+        if not (
+            situation.is_alone
+            or any(each.connection.heard_at > heard_after for each in self._neighbors.list_reporting())
+        ):
+            return
+        # Heartbeats reach a slow peer late, and a faster neighbor opens an account if they have really stopped.
+        has_faster_neighbor = any(each.capability > Capability.SLOW for each in self._neighbors.linked)
+        if situation.capability is Capability.SLOW and has_faster_neighbor and not owned_ids:
+            return
+        if not owned_ids:
+            age_rank = min(max(1, clock.swarm_round), 2 ** (63 - _RANDOM_ID_BIT_COUNT) - 1)
+            self._open_account(
+                age_rank << _RANDOM_ID_BIT_COUNT | context.rng.getrandbits(_RANDOM_ID_BIT_COUNT), situation
+            )
+            context.counters["accounts_opened"] += 1
+        else:
+            # A new height orders the next heartbeat after those of an earlier run, whatever the swarm time is now.
+            self._write_block(owned_ids[0])
+        self._send_heartbeat(self.owned_ids[0])
+
+    def _open_account(self, account_id: int, situation: Situation) -> None:
+        """The first account of a stripe starts with this peer's model, which equal joins then need not send."""
+        entries = self._context.state.logs[self._stripe.index].entries
+        entry = next((each for each in entries if each.lane is Lane.SHARED_MODEL and not each.slots), None)
+        if entry is None or self._replica.accounts.total.manifest or situation.member_count > _MAX_FOUNDER_COUNT:
+            self._write_block(account_id)
+        else:
+            self._write_block(account_id, added=Sum(entry.header), lane=entry.lane, data=entry.data)
+
+    def _send_heartbeat(self, account_id: int) -> None:
+        """Give the tracker a new heartbeat, once a round, for each block, and for each change of an epoch."""
+        context, clock, heights = self._context, self._context.clock, self._replica.accounts.heights
+        route = self._tracker.route
+        is_own = route is not None and route.next_hop_id == context.state.peer_id
+        epochs = self._tasks.epochs.list_epochs(self._stripe.index) if self._tasks.epochs is not None else ()
+        is_latest = route is not None and is_own and route.heartbeat.height == heights[account_id]
+        swarm_time = clock.swarm_time
+        if route is not None and is_latest and route.heartbeat.epochs != epochs:
+            is_latest, swarm_time = False, max(swarm_time, math.nextafter(route.heartbeat.swarm_time, math.inf))
+        if route is not None and is_latest and not clock.is_due(route.sent_at + clock.period_s):
+            return
+        heartbeat = Heartbeat(account_id, heights[account_id], swarm_time, context.contact, epochs)
+        self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
+        if not self._replica.is_catching_up:
+            self._replica.record_goal(self._replica.version, clock.now)
+        clock.schedule(clock.now + clock.period_s)
+
+    def _settle_sum(self, collection: Collection, total: Sum) -> None:
+        accounts, rng = self._replica.accounts, self._context.rng
+        if not total.manifest or accounts.heights[collection.account_id] >= collection.last_height:
+            return
+        if collection.kind.lane is Lane.SHARED_MODEL:
+            shared = accounts.by_id[collection.account_id].final.shared_model
+            if (
+                shared is None
+                or shared.digest != collection.kind.model_digest
+                or total.header.doubts
+                or total.header.weight_units < 0
+            ):
+                return
+            total = Sum(total.header)
+        # Retries share a sum only if they doubt the same accounts, since they are then decided together.
+        doubted_ids, own_sums = total.header.doubts.keys(), accounts.by_id[collection.account_id].tentative
+        dropped_keys, promoted_keys = accounts.decide_tentative_sums(collection.account_id)
+        keys = [key for key, each in own_sums.items() if each.header.doubts.keys() == doubted_ids]
+        # Joins share none with updates, whose replacement would take their weight out of the divisor.
+        keys = [each for each in keys if bool(own_sums[each].header.weight_units) == bool(total.header.weight_units)]
+        # A held batch has members without doubts, which a void or a replacement of another batch must not affect.
+        keys = [] if collection.kind.needs_full_batch else keys
+        key = next((each for each in keys if each not in dropped_keys + promoted_keys), rng.getrandbits(62))
+        if total.manifest.overlaps(accounts.total.manifest):
+            may_replace = collection.kind.is_replacement and doubted_ids
+            if not may_replace or total.manifest.overlaps(accounts.final_header.manifest):
+                self._context.counters["overlapping_sums_refused"] += 1
+                return
+            key = accounts.counted_keys[0] - 1 - rng.getrandbits(32)
+        self._write_block(collection.account_id, added=total, tentative_key=key, lane=collection.kind.lane)
+
+    def _tidy_account(self, account_id: int) -> None:
+        """Write a block if there are accounts to absorb, tentative sums to decide, or a remainder to return."""
+        if self.remainders.must_return(account_id, has_changed=ref(self._replica.accounts) != self._decided_accounts):
+            self._write_block(account_id)
+        accounts = self._replica.accounts
+        while ref(accounts) != self._decided_accounts:
+            self._decided_accounts = ref(accounts)
+            if len(self.owned_ids) > 1 or any(accounts.decide_tentative_sums(account_id)):
+                self._write_block(account_id, absorbed_ids=[each for each in self.owned_ids if each != account_id])
+                accounts = self._replica.accounts
+
+    def _write_block(
+        self,
+        account_id: int,
+        *,
+        owner_id: int | None = None,
+        absorbed_ids: list[int] | None = None,
+        added: Sum | None = None,
+        tentative_key: int = 0,
+        lane: Lane = Lane.UPDATE,
+        data: bytes | None = None,
+    ) -> None:
+        """Save the next block of `account_id`, which also decides the account's tentative sums."""
+        context, accounts, added = self._context, self._replica.accounts, added or Sum()
+        previous = accounts.by_id.get(account_id)
+        height, parent_id = (previous.head.height, previous.head.block_id) if previous else (0, 0)
+        owner_id = context.state.peer_id if owner_id is None else owner_id
+        carried_units = context.state.get_carried_weight_units(self._stripe.index)
+        absorbed = {key: accounts.heights[key] for key in absorbed_ids or ()}
+        heads = (accounts.by_id[key].head for key in (*absorbed, account_id) if key in accounts.by_id)
+        remainders = {key: each for head in heads for key, each in head.remainders.items()}
+        head = Head(account_id, owner_id, height + 1, context.rng.getrandbits(63), carried_units, remainders)
+        if lane is Lane.UPDATE and not added.header.doubts:
+            head, header, data = self.remainders.encode_block(head, added)
+        else:
+            header, data = added.header, encode_mass(added.mass, self._stripe.bounds) if data is None else data
+        dropped_keys, promoted_keys = accounts.decide_tentative_sums(account_id) if previous else ((), ())
+        block = Block(head, parent_id, absorbed, dropped_keys, promoted_keys, header, tentative_key, lane)
+        self._replica.save_own_block(block, data)
+
+    def _choose_successor(self, situation: Situation, term: Term) -> Neighbor | None:
+        """Return a random neighbor that should take the role now, if there is one."""
+        context, clock = self._context, self._context.clock
+        is_early = clock.now < max(self._transfer_at, term.started_at + _MIN_TERM_ROUNDS * clock.period_s)
+        if is_early and situation.capability is not Capability.UNAVAILABLE:
+            return None
+        round_count, owned_indexes = max(each.round_count for each in term.collectors), situation.owned_stripe_indexes
+        # If all stripes balanced the load at once, they would only move it.
+        may_balance = round_count >= _TERM_ROUND_COUNT or owned_indexes[-1:] == (self._stripe.index,)
+        min_uptime_s = min(_MIN_UPTIME_ROUNDS * clock.period_s, max(context.uptime_s / 2, clock.period_s))
+        scores: dict[Neighbor, tuple[Capability, bool]] = {}
+        for neighbor in self._neighbors.linked:
+            if (report := neighbor.report) is None or neighbor.capability is Capability.UNAVAILABLE:
+                continue
+            is_stable = report.uptime_s >= min_uptime_s
+            load_difference = len(owned_indexes) - report.profile.owned_stripe_count
+            has_restarted = context.uptime_s < clock.period_s * _MIN_UPTIME_ROUNDS / 2 <= report.uptime_s / 2
+            is_due = (may_balance and load_difference > (round_count < _TERM_ROUND_COUNT)) or has_restarted
+            is_overdue = round_count >= 2 * _TERM_ROUND_COUNT
+            is_peer = neighbor.capability is situation.capability and is_stable and (is_due or is_overdue)
+            if situation.has_stalled != report.profile.has_stalled:
+                is_peer = situation.has_stalled and neighbor.capability is situation.capability
+            if is_peer or neighbor.capability > situation.capability:
+                scores[neighbor] = neighbor.capability, is_stable
+        best = [neighbor for neighbor, score in scores.items() if score == max(scores.values())]
+        return context.rng.choice(best) if best else None
+
+    def _start_transfer(self, contact: Contact) -> None:
+        context = self._context
+        is_other_peer = contact.peer_id != context.state.peer_id
+        if self._transfer is None and is_other_peer and context.clock.is_due(self._transfer_at):
+            self._transfer = context.calls.start_call(contact, OwnershipRequest(self._stripe.index))
+            self._transfer_at = context.clock.now
+
+    def _finish_transfer(self, *, is_slow: bool) -> None:
+        clock, call = self._context.clock, self._transfer
+        if call is None:
+            return
+        # On a slow link, the reply can wait behind downloads for many rounds. A transfer is safe without consent.
+        is_overdue = (
+            is_slow and not call.is_finished and clock.is_due(self._transfer_at + _CONSENT_ROUNDS * clock.period_s)
+        )
+        if is_overdue:
+            call.cancel()
+        elif not call.is_finished:
+            return
+        self._transfer, self._transfer_at = None, clock.now + clock.failure_retry_s
+        if call.reply is not None or is_overdue:
+            if self.term is not None:
+                self.term.step_writer.transfer_chain(call.contact)
+            heights = {key: self._replica.accounts.heights[key] + 1 for key in self.owned_ids}
+            self._transferred = heights, clock.now + _TRANSFER_ROUNDS * clock.period_s
+            for account_id in self.owned_ids:
+                self._write_block(account_id, owner_id=call.contact.peer_id)
+                self._context.counters["accounts_transferred"] += 1
+            self._neighbors.add_partner(call.contact)

@@ -1,0 +1,104 @@
+"""This peer's training steps, across all stripes."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+
+import numpy as np
+
+from pushsum.accounts.joins import MAX_JOIN_VERSION
+from pushsum.base.arrays import Array, Float64Array
+from pushsum.base.weights import to_units
+from pushsum.codec.fixed_point import Segments
+from pushsum.compression.rows import MIN_MODEL_SIZE
+from pushsum.engine.stripe import StripeInstance
+from pushsum.progress.step_author import Activity
+from pushsum.progress.step_compression import MAX_COMPRESSED_RMS
+from pushsum.roster.context import Context
+from pushsum.roster.join_gossip import JoinGossip
+from pushsum.tensors.arithmetic import compute_rms
+
+# A change of the map of joins goes to every peer, so a step weight that varies less is not recorded there.
+_MAX_STEP_WEIGHT_RATIO = 4
+# An upload has at least about this part of the RMS of the remainder. It matters once the steps shrink.
+_SENT_REMAINDER_RATIO = 0.25
+
+
+class Steps:
+    def __init__(
+        self, context: Context, stripes: Sequence[StripeInstance], joins: JoinGossip, activity: Activity, min_label: int
+    ) -> None:
+        self._context = context
+        self._stripes = stripes
+        self._joins = joins
+        self._activity = activity
+        self._min_label = min_label
+
+    def announce_training(self, step_weight: float) -> None:
+        """Count in the divisor of other trainers' steps from now on, although this peer has yet to save one."""
+        self._activity.record_announcement(self._context, step_weight)
+        self._context.clock.schedule(self._context.clock.now)
+
+    def save_step(self, delta: Array, update_index: int, step_weight: float, *, compress: bool = False) -> float:
+        """Save a training step, and return the scale that it would have with the divisors of the last blocks.
+
+        With `compress`, a block may have it rounded, and leave rows of it to this peer's later steps.
+        """
+        context, state, weight_units = self._context, self._context.state, to_units(step_weight)
+        bounds = state.schema.bounds
+        rms = compute_rms(delta, bounds) * step_weight
+        peaks = Segments(bounds).compute_peaks(delta).astype(np.float64) * step_weight
+        upload_rms = self._predict_upload_rms(rms, step_weight) if compress else ()
+        for stripe in self._stripes:
+            mass, tensors = (
+                np.multiply(stripe.layout.select(delta), step_weight, dtype=np.float64),
+                stripe.layout.tensor_range,
+            )
+            stripe.step_author.save_step(
+                mass, rms[tensors], peaks[tensors], weight_units, update_index, self._min_label, upload_rms[tensors]
+            )
+        self._activity.record_step(context, step_weight)
+        join = state.joins[state.join_id]
+        if not step_weight / _MAX_STEP_WEIGHT_RATIO <= join.step_weight <= step_weight * _MAX_STEP_WEIGHT_RATIO:
+            version = min(join.version + 2, MAX_JOIN_VERSION - 1)
+            self._joins.merge_joins({state.join_id: replace(join, version=version, step_weight=step_weight)})
+        context.clock.schedule(context.clock.now)
+        divisors = [each.merged.header.divisor if each.merged else 0.0 for each in state.progress]
+        return self._compute_scale(step_weight, [1 / max(step_weight, each) for each in divisors])
+
+    def is_step_pending(self, update_index: int) -> bool:
+        """Return whether any stripe has yet to publish or drop the step with `update_index`, or an earlier one."""
+        return any(
+            log.entries[0].update_indexes[0] <= update_index for log in self._context.state.step_logs if log.entries
+        )
+
+    def get_step_scale(self, update_index: int, step_weight: float) -> float | None:
+        """Return the real scale of a recent step, once each stripe has published or dropped it."""
+        factors = [log.find_factor(update_index) for log in self._context.state.step_logs]
+        return None if None in factors else self._compute_scale(step_weight, [each or 0.0 for each in factors])
+
+    def find_released_index(self, update_count: int) -> int:
+        """Return the index up to which each of this disk's `update_count` updates is published or lent."""
+        indexes = (each.find_first_unpublished(has_lent_steps=False) for each in self._stripes)
+        return max(0, min((each - 1 for each in indexes if each is not None), default=update_count))
+
+    def _predict_upload_rms(self, rms: Float64Array, step_weight: float) -> tuple[float, ...]:
+        """Return `StepEntry.rms` for all tensors of a step with `rms`, or nothing if it cannot be compressed."""
+        state, energies = self._context.state, np.zeros(len(rms))
+        if self._context.settings.mixing == "pairs" or state.schema.size < MIN_MODEL_SIZE:
+            return ()
+        for stripe, log in zip(state.stripes, state.step_logs, strict=True):
+            if len(log.remainder):
+                energies[stripe.tensor_range] += compute_rms(log.remainder, stripe.bounds) ** 2 * np.diff(stripe.bounds)
+        remainder_rms = np.sqrt(energies / np.diff(state.schema.bounds)) * step_weight
+        rms = np.maximum(rms, _SENT_REMAINDER_RATIO * remainder_rms)
+        return tuple(rms.tolist()) if rms.max() < MAX_COMPRESSED_RMS else ()
+
+    def _compute_scale(self, step_weight: float, factors: Sequence[float]) -> float:
+        """Return the scale of an update that moves the estimate as far as a step with the stripes' `factors`."""
+        state = self._context.state
+        weights = (max(state.get_weight_units(each.index), state.weight_units) for each in state.stripes)
+        terms = (
+            factor * units * each.size for factor, units, each in zip(factors, weights, state.stripes, strict=True)
+        )
+        # 14 digits drop the rounding error of `factors`, so that a lone trainer's scale is exactly 1.
+        return float(f"{step_weight * sum(terms) / (state.weight_units * state.schema.size):.14g}")

@@ -1,0 +1,63 @@
+"""The components that each stripe has for itself."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+from pushsum.accounts.sums import Lane
+from pushsum.aggregation.author import Author
+from pushsum.aggregation.tasks import Tasks
+from pushsum.aggregation.uploader import Uploader
+from pushsum.base.arrays import Array
+from pushsum.codec.masking import MaskKeys
+from pushsum.engine.ownership import Ownership
+from pushsum.progress.step_author import Activity, StepAuthor
+from pushsum.replication.link import Link
+from pushsum.replication.replica import Replica
+from pushsum.roster.context import Context
+from pushsum.roster.neighbors import Neighbors
+from pushsum.roster.owners import OwnerTracker
+from pushsum.wire.messages.offers import EntryOffer, Offerer
+
+
+class StripeInstance:
+    def __init__(
+        self,
+        context: Context,
+        neighbors: Neighbors,
+        link: Link,
+        tasks: Tasks,
+        get_keys: Callable[[], MaskKeys],
+        activity: Activity,
+        stripe_index: int,
+    ) -> None:
+        self._state = context.state
+        self.layout = context.state.stripes[stripe_index]
+        self.tracker = OwnerTracker(context, stripe_index)
+        self.replica = Replica(context, neighbors, link, stripe_index)
+        self.author = Author(context, self.tracker, self.replica, stripe_index)
+        self.step_author = StepAuthor(context, self.tracker, self.replica, activity, stripe_index)
+        sources = dict.fromkeys((Lane.MODEL, Lane.SHARED_MODEL, Lane.UPDATE), self.author.prepare_upload)
+        self.uploader = Uploader(context, get_keys, {**sources, Lane.STEP: self.step_author.prepare_upload})
+        self.ownership = Ownership(context, neighbors, self.tracker, self.replica, tasks, stripe_index)
+
+    def take_step_offer(self, offerer: Offerer) -> EntryOffer | None:
+        """Return the offer of steps to send now, if any. It names the model that an owner needs to add them."""
+        if (offer := self.step_author.take_offer(offerer)) is None:
+            return None
+        return replace(offer, base_heights=None if self.replica.progress.branches else self.replica.accounts.heights)
+
+    def find_first_unpublished(self, *, has_lent_steps: bool = True) -> int | None:
+        """Return the lowest index of this disk's updates that the replica does not count. The join has index 0."""
+        ranges = self.author.list_unpublished_indexes()
+        entries = self.step_author.log.entries if has_lent_steps else self.step_author.list_unlent_entries()
+        ranges += [entry.update_indexes for entry in entries]
+        return min(ranges)[0] if ranges else None
+
+    def compute_average(self) -> Array:
+        """Return the estimate, which is empty for zeros. Until any join counts, that is the joined model."""
+        state, index = self._state, self.layout.index
+        if not (state.get_weight_units(index) or self.replica.progress.branches):
+            for entry in self.author.log.entries:
+                if entry.weight_units:
+                    return state.compute_average(index, entry.decode_sum(self.layout.bounds))
+        return state.compute_average(index)

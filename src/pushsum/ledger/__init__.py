@@ -1,1 +1,0 @@
-"""Saved state, the records that change it, and the audit. No I/O."""

@@ -1,0 +1,74 @@
+"""Moves the sums that this peer holds: toward the owner once their window has closed, and to any peer before a stop.
+
+Every peer on the way keeps a copy, and sends it again to each new owner. The manifests make copies harmless.
+"""
+
+import math
+from collections.abc import Sequence
+
+from pushsum.base.contacts import Contact
+from pushsum.metrics.state import HANDED_OVER, HeldSum, MetricsState
+from pushsum.roster.context import Context
+from pushsum.roster.owners import OwnerRoute
+from pushsum.rpc.calls import Call
+from pushsum.wire.messages.metrics import MAX_SUMS_PER_REQUEST, MetricSumsRequest
+from pushsum.wire.messages.shares import CallBody
+
+# A stopping peer asks one more receiver after this long without an answer.
+_RECEIVER_INTERVAL_S = 0.25
+
+
+class SumForwarder:
+    def __init__(self, context: Context, state: MetricsState) -> None:
+        self._context = context
+        self._state = state
+        # Each with its sums, and the value of their `forwarded_for` if it succeeds.
+        self._calls: list[tuple[Call[CallBody], list[HeldSum], int]] = []
+        self._sent_at = self._failed_at = -math.inf
+        # The peers that have not taken the sums of the present stop.
+        self._asked_ids: set[int] = set()
+
+    def finish_calls(self) -> None:
+        for call, sums, destination in self._calls:
+            if call.reply is not None:
+                self._asked_ids.discard(call.contact.peer_id)
+                for each in sums:
+                    each.forwarded_for = destination
+            elif call.is_finished:
+                self._failed_at = self._context.clock.now
+        self._calls = [each for each in self._calls if not each[0].is_finished]
+
+    def list_unsent_sums(self, route: OwnerRoute | None) -> list[HeldSum]:
+        """Return the sums that would be lost if this peer stopped."""
+        destinations = (HANDED_OVER, route.heartbeat.owner.incarnation if route else HANDED_OVER)
+        held = (each for sums in self._state.sums.values() for each in sums.values())
+        return [each for each in held if each.forwarded_for not in destinations]
+
+    def forward_to_owner(self, route: OwnerRoute) -> None:
+        context, state, destination = self._context, self._state, route.heartbeat.owner.incarnation
+        self._asked_ids.clear()
+        # A call to a former next hop may take long to fail.
+        is_sending = any(call.contact.peer_id == route.next_hop_id for call, _, _ in self._calls)
+        if is_sending or (connection := context.connections.get_by_peer_id(route.next_hop_id)) is None:
+            return
+        held = (each for end_round in state.active_end_rounds for each in state.sums.get(end_round, {}).values())
+        sums = [each for each in held if each.forwarded_for != destination]
+        if sums and context.clock.is_due(self._failed_at + context.clock.period_s / 2):
+            self._send_sums(connection.contact, sums, destination)
+
+    def hand_over_sums(self, sums: list[HeldSum], receivers: Sequence[Contact]) -> None:
+        """Send `sums` to the first of `receivers` that has not been asked, unless an answer may be about to come."""
+        clock = self._context.clock
+        if self._calls and not clock.is_due(self._sent_at + _RECEIVER_INTERVAL_S):
+            return
+        if (contact := next((each for each in receivers if each.peer_id not in self._asked_ids), None)) is not None:
+            self._asked_ids.add(contact.peer_id)
+            self._send_sums(contact, sums, HANDED_OVER)
+            clock.schedule(clock.now + _RECEIVER_INTERVAL_S)
+
+    def _send_sums(self, contact: Contact, sums: list[HeldSum], destination: int) -> None:
+        self._sent_at = self._context.clock.now
+        for start in range(0, len(sums), MAX_SUMS_PER_REQUEST):
+            part = sums[start : start + MAX_SUMS_PER_REQUEST]
+            call = self._context.calls.start_call(contact, MetricSumsRequest(tuple(each.content for each in part)))
+            self._calls.append((call, part, destination))

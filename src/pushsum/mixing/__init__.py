@@ -1,1 +1,0 @@
-"""The policy that decides which mass moves where."""

@@ -1,1 +1,0 @@
-"""Forming groups, and moving weight inside them."""

@@ -1,1 +1,0 @@
-"""A stripe owner's side of a group: batches, gossip and publishes."""

@@ -1,1 +1,0 @@
-"""Recovering what the sums of a lost owner held. `sum_recovery.py` explains the protocol."""

@@ -1,0 +1,1 @@
+"""`mixing="pairs"`: entries reach a block by push-sum among all peers, with no batches, tree or masks."""

@@ -1,0 +1,266 @@
+"""The trainer's side of one stripe: it offers its steps, and tells the owner at each heartbeat that it is training."""
+
+import math
+from dataclasses import dataclass, replace
+from functools import reduce
+
+import numpy as np
+
+from pushsum.accounts.author_log import IndexRange
+from pushsum.accounts.grid import compute_training_steps, find_fine_segments, find_large_segments
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.parts import Part
+from pushsum.accounts.records import StepDropped, StepLent, StepSaved
+from pushsum.accounts.step_log import StepEntry, StepLog, combine_bounds, combine_rms
+from pushsum.accounts.sums import Lane, SumHeader, Term, add_masses, decode_mass
+from pushsum.aggregation.uploader import Upload
+from pushsum.base.arrays import Float64Array
+from pushsum.base.weights import to_float
+from pushsum.codec.exact import encode_exact, round_to_grid
+from pushsum.codec.masked_sums import measure_extent
+from pushsum.compression.projection import Projection, get_projector
+from pushsum.compression.rows import get_row_layout
+from pushsum.progress.step_compression import draw_row_counts, encode_levels, project_upload
+from pushsum.replication.replica import Replica
+from pushsum.roster.context import Context
+from pushsum.roster.owners import OwnerTracker
+from pushsum.wire.messages.collections import Collection, UploadKind
+from pushsum.wire.messages.offers import EntryOffer, Offerer
+from pushsum.wire.messages.reports import Heartbeat
+
+# With this many trainers, full batches are frequent enough that every step waits for one.
+MIN_PRIVATE_TRAINER_COUNT = 32
+# A peer counts as training for this long after a step, plus twice the time that the step took.
+_MIN_ACTIVE_ROUNDS = 2
+# `round_to_grid` keeps every step that is within these limits.
+_MIN_STEP, _MIN_STEP_RATIO = 2.0**-1000, 2.0**-46
+# A member that stops in a batch delays the others, so a peer whose last run ended with a step waits this long.
+_CRASH_LOOP_ROUNDS = 2
+# The largest grid step of a saved step that may be compressed, over its RMS. The noise has at most 1% of its energy.
+_COMPRESSED_STEP_RATIO = 0.25
+
+
+@dataclass(frozen=True, slots=True)
+class _Loan:
+    """The first entry of the log is in a batch of slow trainers, and later ones pass it."""
+
+    collection_id: int
+    update_indexes: IndexRange
+    # It is offered again from this time on, since no member learns that a batch has failed.
+    until: float
+
+
+@dataclass(slots=True)
+class Activity:
+    """Whether this peer is training now. All stripes share it."""
+
+    has_budget: bool
+    step_weight: float = 0.0
+    step_started_at: float | None = None
+    until: float = -math.inf
+
+    def record_announcement(self, context: Context, step_weight: float) -> None:
+        clock = context.clock
+        if clock.now >= self.until:
+            self.step_started_at, self.until = clock.now, clock.now + clock.staleness_limit_s / 2
+        self.step_weight = step_weight
+
+    def record_step(self, context: Context, step_weight: float) -> None:
+        clock = context.clock
+        duration_s = 0.0 if self.step_started_at is None else clock.now - self.step_started_at
+        self.step_weight, self.step_started_at = step_weight, clock.now
+        self.until = clock.now + min(clock.staleness_limit_s, _MIN_ACTIVE_ROUNDS * clock.period_s + 2 * duration_s)
+
+
+class StepAuthor:
+    def __init__(
+        self, context: Context, tracker: OwnerTracker, replica: Replica, activity: Activity, stripe_index: int
+    ) -> None:
+        self._context = context
+        self._tracker = tracker
+        self._replica = replica
+        self._activity = activity
+        self._stripe = context.state.stripes[stripe_index]
+        # The heartbeat and the manifest of the last offer.
+        self._offered: tuple[Heartbeat, Manifest] | None = None
+        self._is_slow = False
+        # Those of the last step, if this run has saved it and prepared no upload since.
+        self._unsent_indexes: IndexRange | None = None
+        self._loan: _Loan | None = None
+        self._offer_at = context.clock.now + _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
+
+    @property
+    def log(self) -> StepLog:
+        return self._context.state.step_logs[self._stripe.index]
+
+    @property
+    def needs_full_batch(self) -> bool:
+        settings, trainer_count = self._context.settings, self._context.state.join_totals.trainer_count
+        min_count = settings.min_aggregation_count
+        threshold = min_count if self._activity.has_budget else max(min_count, MIN_PRIVATE_TRAINER_COUNT)
+        return self._context.has_masked_batches and (
+            settings.small_batch_policy == "hold" or trainer_count >= threshold
+        )
+
+    def list_unlent_entries(self) -> tuple[StepEntry, ...]:
+        return self.log.entries[self._count_lent_entries() :]
+
+    def save_step(
+        self,
+        mass: Float64Array,
+        rms: Float64Array,
+        peaks: Float64Array,
+        weight_units: int,
+        update_index: int,
+        min_label: int,
+        upload_rms: tuple[float, ...],
+    ) -> None:
+        """Log `mass`. `rms` and `peaks` are those of each segment's whole tensor. `upload_rms` is `StepEntry.rms`."""
+        context, index, bounds = self._context, self._stripe.index, self._stripe.bounds
+        steps = np.maximum(compute_training_steps(context.state, index, mass, rms), peaks * _MIN_STEP_RATIO)
+        if upload_rms:
+            is_compressible = get_row_layout(context.state.schema, self._stripe).is_compressible
+            steps = np.where(is_compressible, rms * _COMPRESSED_STEP_RATIO, steps)
+        steps = np.ldexp(0.5, np.frexp(np.maximum(steps, _MIN_STEP))[1])
+        branch = self._replica.progress.merged
+        is_upward = find_fine_segments(context.state, index, branch.values if branch else np.abs(mass))
+        data = encode_exact(round_to_grid(mass, bounds, steps, context.rng, is_upward), bounds)
+        # Rounding can add a step, and so can the error of `peaks`.
+        peaks = np.where(peaks > 0, (np.ceil(peaks / steps) + 1) * steps, 0.0)
+        stop, indexes = max(self.log.issued_label + 1, min_label), (update_index, update_index)
+        block_count, saved_at = self._replica.progress.block_count, context.clock.local_time
+        entry = StepEntry(
+            context.state.peer_id,
+            stop,
+            weight_units,
+            data,
+            indexes,
+            block_count,
+            saved_at,
+            tuple(steps.tolist()),
+            tuple(peaks.tolist()),
+            rms=upload_rms,
+        )
+        context.save_record(StepSaved(index, entry))
+        self._unsent_indexes = indexes
+
+    def drop_oldest_step(self, counter_name: str) -> None:
+        """The first stripe that drops a step counts it."""
+        update_index, logs = self.log.entries[0].update_indexes[0], self._context.state.step_logs
+        self._context.counters[counter_name] += all(log.find_factor(update_index) != 0 for log in logs)
+        self._context.save_record(StepDropped(self._stripe.index))
+
+    def take_offer(self, offerer: Offerer) -> EntryOffer | None:
+        """Return the offer to send now, if any."""
+        context, route = self._context, self._tracker.route
+        while self.log.entries and (self._is_stale(self.log.entries[0]) or self._has_unusable_rest()):
+            self.drop_oldest_step("stale_steps_dropped")
+        if self._loan and (offerer.is_stopping or context.clock.is_due(self._loan.until)):
+            self._loan = None
+        if route is None or self._replica.synced_at is None or context.state.is_forked:
+            return None
+        if not (offerer.is_stopping or context.clock.is_due(self._offer_at)):
+            return None
+        entries, _, header = self._select_entries(self._count_lent_entries())
+        if not entries and (context.clock.now >= self._activity.until or offerer.is_stopping):
+            if self._offered is None:
+                return None
+            self._offered = None
+            return offerer.create_offer(self._stripe.index, Manifest(), UploadKind(Lane.STEP), has_update=False)
+        if (
+            self._offered
+            and self._offered[0] is route.heartbeat
+            and (not entries or self._offered[1] == header.manifest)
+        ):
+            return None
+        self._offered, self._is_slow = (route.heartbeat, header.manifest), offerer.is_slow
+        step_weight = to_float(header.weight_units) if entries else self._activity.step_weight
+        kind = UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch)
+        offer = offerer.create_offer(
+            self._stripe.index, header.manifest, kind, has_update=True, step_weight=step_weight
+        )
+        return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(combine_rms(entries)))
+
+    def prepare_upload(self, collection: Collection) -> Upload | None:
+        # The next offer drops a stale step, which must then be in no sum.
+        if self.log.entries and self._is_stale(self.log.entries[0]):
+            return None
+        is_repeated = self._loan is not None and self._loan.collection_id == collection.collection_id
+        if self._context.state.is_forked or (is_repeated and not self._count_lent_entries()):
+            return None
+        if collection.kind.has_lenders and self._may_lend() and not self._is_slow:
+            clock, indexes = self._context.clock, self.log.entries[0].update_indexes
+            self._loan, is_repeated = (
+                _Loan(collection.collection_id, indexes, clock.now + clock.staleness_limit_s / 2),
+                True,
+            )
+            self._context.save_record(StepLent(self._stripe.index))
+        entries, part, header = (
+            self._select_entries(0, 1) if is_repeated else self._select_entries(self._count_lent_entries())
+        )
+        if part is None:
+            return None
+        self._unsent_indexes = None
+        if (encoded := self._compute_mass(entries, header, collection.kind.projection)) is None:
+            return None
+        (mass, extent), kind = encoded, UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch)
+        segments = ((np.array(combine_bounds(entries)[1]) > 0) & find_large_segments(self._stripe)).tobytes()
+        terms = (Term(part, header.weight_units, mass),)
+        # In pairs, the upload can be the rest of a step.
+        mass = terms[0].compute_mass()
+        return Upload(
+            kind, header, mass, True, lambda: all(each in self.log.entries for each in entries), terms, segments, extent
+        )
+
+    def _compute_mass(
+        self, entries: list[StepEntry], header: SumHeader, projection: Projection | None
+    ) -> tuple[Float64Array, bytes] | None:
+        """Return the values and the extent of the upload of `entries`, or None if `projection` does not suit them."""
+        mass = reduce(add_masses, (decode_mass(entry.data, self._stripe.bounds) for entry in entries))
+        grid_steps, peaks = map(np.array, combine_bounds(entries))
+        # Two values with the grid and the bound of each segment have its extent.
+        extent = measure_extent(np.stack([grid_steps, peaks], 1).ravel(), tuple(range(0, 2 * len(peaks) + 1, 2)))
+        if projection is None:
+            return mass, extent
+        if not (rms := combine_rms(entries)):
+            return None
+        projector, rng = get_projector(self._context.state.schema, self._stripe, projection), self._context.rng
+        step_weight = to_float(header.weight_units)
+        row_counts = draw_row_counts(projector, mass, step_weight, rng) if projector.has_row_counts else None
+        if len(self.log.remainder) and not any(entry.is_lent for entry in entries):
+            mass += np.multiply(self.log.remainder, step_weight, dtype=np.float64)
+        upload = project_upload(projector, mass, np.array(rms), grid_steps, extent, rng)
+        if upload is None or row_counts is None:
+            return upload
+        return np.concatenate([upload[0], row_counts[0]]), upload[1] + row_counts[1]
+
+    def _may_lend(self) -> bool:
+        """An earlier upload of the entry might still be published, with rows of the remainder."""
+        return [entry.update_indexes for entry in self.log.entries] == [self._unsent_indexes]
+
+    def _select_entries(
+        self, lent_count: int, max_count: int | None = None
+    ) -> tuple[list[StepEntry], Part | None, SumHeader]:
+        """Several steps of one trainer follow each other, so they count with the weight of one."""
+        log = self.log if max_count is None else replace(self.log, entries=self.log.entries[:max_count])
+        selection = log.select_upload(self._replica.progress.manifest, lent_count)
+        if selection is None or self._has_unusable_rest():
+            return [], None, SumHeader()
+        entries, part = selection
+        return entries, part, SumHeader(Manifest.from_parts([part]), max(entry.weight_units for entry in entries))
+
+    def _count_lent_entries(self) -> int:
+        loan, entries = self._loan, self.log.entries
+        return int(loan is not None and bool(entries) and entries[0].update_indexes == loan.update_indexes)
+
+    def _has_unusable_rest(self) -> bool:
+        """Only pairs adds the rest of a step, and only if merged branches agree on the labels of its parts."""
+        manifest = self._replica.progress.manifest
+        rests = Manifest.from_parts(self.log.entries[0].list_rests(manifest))
+        return bool(rests) and (self._context.settings.mixing != "pairs" or rests.overlaps(manifest))
+
+    def _is_stale(self, entry: StepEntry) -> bool:
+        """A step does not age while nobody trains, and a slow one may outlast many blocks that are close together."""
+        later_block_count = self._replica.progress.block_count - entry.base_block_count
+        is_old = not self._context.clock.is_recent(entry.saved_at)
+        return is_old and later_block_count > self._context.settings.staleness_limit_rounds

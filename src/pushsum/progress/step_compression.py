@@ -1,0 +1,131 @@
+"""The two ends of a compressed collection: the owner plans its projection, and each member projects its step."""
+
+import math
+import random
+from collections.abc import Sequence
+from itertools import pairwise
+
+import numpy as np
+
+from pushsum.accounts.state import ReplicaState
+from pushsum.base.arrays import Array, Float64Array
+from pushsum.codec.exact import round_to_grid
+from pushsum.codec.masked_sums import MAX_PEAK_RATIO, build_spread_extent, measure_extent
+from pushsum.compression.projection import MAX_GRID_STEP, MIN_GRID_STEP, Projection, Projector, get_projector
+from pushsum.compression.rows import (
+    SPARSE_ROW_FRACTION,
+    RowLayout,
+    find_changed_rows,
+    get_row_layout,
+    has_unsent_rows,
+    select_rows,
+)
+from pushsum.tensors.arithmetic import compute_rms
+
+# The grid step of an upload over the members' RMS, and of a block over its own. Rounding the block keeps its size from
+# growing with the number of trainers.
+_UPLOAD_STEP_RATIO, _BLOCK_STEP_RATIO = 0.7, 0.25
+# A model of this size without a sparse tensor has grids twice as coarse, which save 2 of its 10 bits a value.
+_MIN_COARSE_MODEL_SIZE = 2**20
+# A level is the logarithm of an RMS to the base 2 ** 0.5, plus this offset.
+_LEVEL_OFFSET = 128
+MAX_COMPRESSED_RMS = 2.0**60
+# A member refuses a grid that is too fine for its step by this factor. The sum of all members then stays exact.
+_MAX_UPLOAD_INTEGER = 2.0**22
+# By whether most rows are unsent. Steps are correlated, so their sum is this much wider than that of random ones.
+_SPREAD_RATIOS = {False: 1.4, True: 1.1}
+_MIN_SPREAD_RATIO = 0.8
+_ROUNDING_VARIANCE = 1 / 6
+
+
+def encode_levels(rms: Sequence[float]) -> bytes:
+    """Return a byte for each value of `rms`, which is the RMS of a step in the whole tensor of one segment."""
+    return bytes(min(255, max(0, round(2 * math.log2(each)) + _LEVEL_OFFSET)) if each else 0 for each in rms)
+
+
+def plan_projection(
+    state: ReplicaState, stripe_index: int, levels: Sequence[bytes], max_step_weight: float, *, is_sparse: bool
+) -> Projection | None:
+    """Return the projection for steps with these `levels`, or None if one of them must be published whole."""
+    if any(len(each) != len(state.stripes[stripe_index].tensor_sizes) for each in levels):
+        return None
+    layouts = [get_row_layout(state.schema, each) for each in state.stripes]
+    if not (layout := layouts[stripe_index]).is_compressible.any():
+        return None
+    is_selected = np.ones(len(layout.sizes), bool)
+    if is_sparse:
+        is_selected = select_rows(layouts, _list_statistics(state), stripe_index)
+    table = np.frombuffer(b"".join(levels), np.uint8).reshape(len(levels), -1)
+    rms = np.sqrt(np.exp2(table - float(_LEVEL_OFFSET)).mean(axis=0))
+    upload_rms = _predict_rms(rms, _compute_row_fractions(layout, is_selected))
+    grid_steps = _UPLOAD_STEP_RATIO * _choose_grid_factor(state) * upload_rms * layout.is_compressible
+    if is_sparse:
+        grid_steps = np.append(grid_steps, min(max(max_step_weight, MIN_GRID_STEP), MAX_GRID_STEP))
+    return Projection.from_rows(is_selected, grid_steps)
+
+
+def draw_row_counts(
+    projector: Projector, mass: Array, step_weight: float, rng: random.Random
+) -> tuple[Float64Array, bytes]:
+    """Return a member's segment of row counts for the steps `mass`, and its extent, which is equal for all members.
+
+    A row counts with a probability that is proportional to `step_weight`. A weighted count would identify its members.
+    """
+    probability = min(1.0, step_weight / projector.projection.grid_steps[-1])
+    counts = find_changed_rows(projector.layout, mass) * probability
+    return round_to_grid(counts, (0, len(counts)), np.ones(1), rng), measure_extent(np.ones(1), (0, 1))
+
+
+def project_upload(
+    projector: Projector, mass: Array, rms: Float64Array, grid_steps: Float64Array, extent: bytes, rng: random.Random
+) -> tuple[Float64Array, bytes] | None:
+    """Return the rounded projection of `mass` and its extent, or None if the projection's grid is far too fine.
+
+    `grid_steps` and `extent` are those of the step, and stay for the segments that are not compressed. `rms` is that
+    of whole tensors. No spread is below what it predicts, which would show that a member has changed none of the rows.
+    """
+    bounds, is_compressed = projector.mass_bounds, projector.layout.is_compressible
+    values = round_to_grid(projector.project_mass(mass), bounds, np.where(is_compressed, 1.0, grid_steps), rng)
+    peaks = np.array([np.abs(values[start:stop]).max() for start, stop in pairwise(bounds)]) * is_compressed
+    row_fractions = _compute_row_fractions(projector.layout, projector.is_selected)
+    units = np.where(is_compressed, projector.grid_steps, np.inf)
+    signals = np.sqrt(np.maximum(compute_rms(values, bounds) ** 2 - _ROUNDING_VARIANCE, 0)) * is_compressed
+    signals = np.maximum(signals, _MIN_SPREAD_RATIO * _predict_rms(rms, row_fractions) / units)
+    signals *= np.where(row_fractions < 0.5, _SPREAD_RATIOS[True], _SPREAD_RATIOS[False])
+    # Rounding adds less variance to values that are far below the grid's step.
+    spreads = np.maximum(np.sqrt(signals**2 + np.minimum(signals, _ROUNDING_VARIANCE)), peaks / MAX_PEAK_RATIO)
+    if max(peaks.max(), spreads.max()) > _MAX_UPLOAD_INTEGER:
+        return None
+    extents = build_spread_extent(np.zeros(len(spreads), int), spreads), extent
+    rows = (np.frombuffer(each, np.uint8).reshape(len(spreads), -1) for each in extents)
+    return values, np.where(is_compressed[:, None], *rows).tobytes()
+
+
+def round_block(
+    state: ReplicaState, stripe_index: int, projection: Projection, total: Float64Array
+) -> tuple[Projector, Float64Array]:
+    """Return the projector and the values of the block for `total`, a sum of uploads under `projection`."""
+    stripe, step_ratio = state.stripes[stripe_index], _BLOCK_STEP_RATIO * _choose_grid_factor(state)
+    projection, values = get_projector(state.schema, stripe, projection).coarsen_sum(total, step_ratio)
+    return get_projector(state.schema, stripe, projection), values
+
+
+def _list_statistics(state: ReplicaState) -> list[bytes]:
+    return [each.merged.header.row_statistics if each.merged else b"" for each in state.progress]
+
+
+def _choose_grid_factor(state: ReplicaState) -> float:
+    statistics = _list_statistics(state)
+    layouts = (get_row_layout(state.schema, each) for each in state.stripes)
+    is_dense = any(statistics) and not any(map(has_unsent_rows, statistics, layouts))
+    return 2.0 if is_dense and state.schema.size >= _MIN_COARSE_MODEL_SIZE else 1.0
+
+
+def _compute_row_fractions(layout: RowLayout, is_selected: Array) -> Array:
+    fractions: Array = np.add.reduceat(is_selected, layout.bounds[:-1], dtype=np.int64) / np.diff(layout.bounds)
+    return fractions
+
+
+def _predict_rms(rms: Float64Array, row_fractions: Array) -> Float64Array:
+    """Return the RMS of an upload. On average, the selected rows of a tensor have the energy of one whole step."""
+    return rms / np.sqrt(np.maximum(row_fractions, SPARSE_ROW_FRACTION))

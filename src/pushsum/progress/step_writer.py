@@ -1,0 +1,165 @@
+"""The owner's side of training in one stripe: it collects steps, adds them, and merges branches."""
+
+import math
+from collections.abc import Sequence
+from dataclasses import replace
+
+from pushsum.accounts.branches import BranchHead, StepBlock
+from pushsum.accounts.sums import Sum, SumHeader, encode_mass
+from pushsum.aggregation.collector import Collector
+from pushsum.aggregation.plan import separate_slow_offers
+from pushsum.aggregation.tasks import Tasks
+from pushsum.base.contacts import Contact
+from pushsum.base.weights import to_float
+from pushsum.compression.projection import Projection
+from pushsum.progress.divisor import compute_divisor, correct_announcement
+from pushsum.progress.step_compression import plan_projection, round_block
+from pushsum.replication.replica import Replica
+from pushsum.roster.context import Context
+from pushsum.wire.messages.collections import UploadKind
+from pushsum.wire.messages.offers import EntryOffer
+
+_MAX_TRAINER_COUNT = 200_000
+# Each loan delays a few steps and costs every peer a block, so the next one starts this much later at the earliest.
+_LOAN_INTERVAL_ROUNDS = 6
+# The batch stays full if this many of its members fail.
+_SPARE_LENDER_COUNT = 1
+_BURST_ROUNDS = 0.1
+
+
+class StepWriter(Collector):
+    """Exists while this peer owns the stripe."""
+
+    def __init__(self, context: Context, tasks: Tasks, replica: Replica, stripe_index: int, account_id: int) -> None:
+        super().__init__(context, tasks, stripe_index, account_id)
+        self._replica = replica
+        # By peer id, least recent first: the last offer of a peer that is training, and its time.
+        self._trainers: dict[int, tuple[EntryOffer, float]] = {}
+        self._lent_at = self._delayed_until = -math.inf
+
+    def handle_offer(self, offer: EntryOffer) -> None:
+        """Take `offer`, which with an empty manifest only says whether its author is training."""
+        self._trainers.pop(offer.author.peer_id, None)
+        if offer.step_weight and len(self._trainers) < _MAX_TRAINER_COUNT:
+            self._trainers[offer.author.peer_id] = offer, self._context.clock.now
+        if offer.manifest:
+            previous_count = len(self._pending)
+            super().handle_offer(offer)
+            if offer.kind.needs_full_batch and previous_count < self._context.settings.min_aggregation_count:
+                self._delay_overdue_round()
+
+    def start_due_collections(self, *, is_alone: bool, is_draining: bool) -> None:
+        if self._context.clock.is_due(self._delayed_until):
+            super().start_due_collections(is_alone=is_alone, is_draining=is_draining)
+
+    def settle_sum(self, total: Sum, projection: Projection | None = None) -> None:
+        if not total.manifest or total.header.weight_units <= 0:
+            return
+        if total.manifest.overlaps(self._replica.progress.manifest):
+            self._context.counters["overlapping_sums_refused"] += 1
+            return
+        if not self._replica.progress.branches:
+            self._replica.open_branch()
+        self._write_block(self._context.incarnation, total, self._compute_divisor(total.header), projection)
+
+    def merge_branches(self) -> None:
+        if len(self._replica.progress.branches) > 1 and not self._replica.is_catching_up:
+            self._write_block(self._context.incarnation, Sum(), 1.0)
+            self._context.counters["branches_merged"] += 1
+
+    def transfer_chain(self, successor: Contact) -> None:
+        """Let `successor` extend this peer's chain. Every new chain adds a row to each later branch."""
+        if self._find_own_head() is not None:
+            self._write_block(successor.incarnation, Sum(), 1.0)
+
+    def _delay_overdue_round(self) -> None:
+        """Steps arrive in bursts. A round that started with its first full batch would leave the rest without one."""
+        clock = self._context.clock
+        if len(self._pending) >= self._context.settings.min_aggregation_count:
+            first_at = min(each.first_at for each in self._pending.values())
+            if clock.now > first_at + clock.period_s:
+                self._delayed_until = clock.now + _BURST_ROUNDS * clock.period_s
+
+    def _count_expected_authors(self) -> int:
+        return len(self._list_trainers())
+
+    def _is_outdated(self, offer: EntryOffer) -> bool:
+        return self._replica.progress.manifest.overlaps(offer.manifest)
+
+    def _split_offers(self, kind: UploadKind, offers: Sequence[EntryOffer], min_count: int) -> list[list[EntryOffer]]:
+        """A fast trainer waits for slow ones only if its step could not be published otherwise."""
+        fast, slow = separate_slow_offers(offers, 0)
+        if not kind.needs_full_batch:
+            return [fast, slow]
+        if self._count_fast_trainers() < min_count:
+            return [slow] if len(slow) >= min_count else [slow + fast]
+        if 0 < len(slow) < min_count and (lenders := self._draw_lenders(fast, min_count - len(slow))):
+            lender_ids = {each.author.peer_id for each in lenders}
+            fast, slow = [each for each in fast if each.author.peer_id not in lender_ids], slow + lenders
+        return [each for each in (fast, slow) if len(each) >= min_count]
+
+    def _draw_lenders(self, fast: list[EntryOffer], needed_count: int) -> list[EntryOffer]:
+        """Return the offers that fill a batch of slow trainers now, if any. They leave a full batch, or none."""
+        context, candidates = self._context, [each for each in fast if each.may_lend]
+        is_early = context.clock.now < self._lent_at + _LOAN_INTERVAL_ROUNDS * context.clock.period_s
+        if is_early or len(candidates) < needed_count or any(each.collection.kind.has_lenders for each in self._open):
+            return []
+        count = min(needed_count + _SPARE_LENDER_COUNT, len(candidates))
+        if len(fast) - count >= context.settings.min_aggregation_count:
+            return context.rng.sample(candidates, count)
+        return candidates if len(candidates) == len(fast) else []
+
+    def _start_collection(self, kind: UploadKind, offers: Sequence[EntryOffer], outsiders: Sequence[Contact]) -> None:
+        slow_ids = frozenset(each.author.peer_id for each in offers if each.is_slow)
+        has_fast_batch = self._count_fast_trainers() >= self._context.settings.min_aggregation_count
+        has_lenders = has_fast_batch and 0 < len(slow_ids) < len(offers)
+        levels, is_sparse = [each.step_levels for each in offers], self._context.settings.step_rows == "sparse"
+        max_weight = max((each.step_weight for each in offers), default=0.0)
+        projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, is_sparse=is_sparse)
+        super()._start_collection(replace(kind, has_lenders=has_lenders, projection=projection), offers, outsiders)
+        if has_lenders:
+            self._open[-1], self._lent_at = replace(self._open[-1], author_ids=slow_ids), self._context.clock.now
+
+    def _count_fast_trainers(self) -> int:
+        return sum(not each.is_slow for each in self._list_trainers())
+
+    def _compute_divisor(self, header: SumHeader) -> float:
+        state, author_ids = self._context.state, set(header.manifest.list_author_ids())
+        others = [each for each in self._list_trainers() if each.author.peer_id not in author_ids]
+        active_ids, block_weight = author_ids | {each.author.peer_id for each in others}, to_float(header.weight_units)
+        new_ids = {each for each in active_ids if each in state.joins and not state.joins[each].step_weight}
+        joined_weight = to_float(sum(state.joins[each].weight_units for each in author_ids if each in state.joins))
+        weight = block_weight + sum(
+            correct_announcement(each.step_weight, block_weight, joined_weight, len(author_ids))
+            if each.author.peer_id in new_ids and not each.manifest
+            else each.step_weight
+            for each in others
+        )
+        min_cohort_count = self._context.settings.min_cohort_count
+        return compute_divisor(weight, len(active_ids), state.join_totals, min_cohort_count, len(new_ids))
+
+    def _list_trainers(self) -> list[EntryOffer]:
+        """Return the peers that are training, without slow ones that need lenders, and so seldom publish."""
+        cutoff, min_count = self._compute_offer_cutoff(), self._context.settings.min_aggregation_count
+        self._trainers = {key: each for key, each in self._trainers.items() if each[1] > cutoff}
+        offers = [offer for offer, _ in self._trainers.values()]
+        slow_count = sum(each.is_slow for each in offers)
+        if slow_count >= min_count or len(offers) - slow_count < min_count:
+            return offers
+        return [each for each in offers if not (each.is_slow and each.kind.needs_full_batch)]
+
+    def _find_own_head(self) -> BranchHead | None:
+        heads = (branch.header.head for branch in self._replica.progress.branches.values())
+        return next((head for head in heads if head.writer_id == self._context.incarnation), None)
+
+    def _write_block(self, writer_id: int, total: Sum, divisor: float, projection: Projection | None = None) -> None:
+        context, previous = self._context, self._find_own_head()
+        chain_id, height = (previous.chain_id, previous.height) if previous else (context.rng.getrandbits(63), 0)
+        head, parents = BranchHead(chain_id, height + 1, writer_id), self._replica.progress.heads
+        mass, values, bounds = total.mass, total.mass, context.state.stripes[self._stripe_index].bounds
+        if projection is not None and len(mass):
+            projector, values = round_block(context.state, self._stripe_index, projection, mass)
+            projection, bounds, mass = projector.projection, projector.bounds, projector.expand_mass(values)
+        grids = self._replica.choose_grids(mass, divisor) if projection is not None else ()
+        block = StepBlock(head, parents, total.manifest, total.header.weight_units, divisor, grids, projection)
+        self._replica.save_own_step_block(block, encode_mass(values, bounds))

@@ -1,0 +1,1 @@
+"""How results spread: reports of heights, blocks, and catching up."""

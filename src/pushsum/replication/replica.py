@@ -1,0 +1,335 @@
+"""Keeps one stripe's accounts and progress up to date. `replica_server.py` has the other end.
+
+    neighbor -- report: its version --> peer -- CatchUpRequest --> neighbor -- recent blocks, or whole states --> peer
+
+A new block, a night's backlog and the other side of a partition all arrive this way, from any neighbor that is ahead.
+"""
+
+import logging
+import math
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from weakref import ref
+
+from pushsum.accounts.account import AccountForkError, AccountSet, Block
+from pushsum.accounts.branches import BranchHead, BranchHeader, ChainTotal, Progress, StepBlock
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.records import (
+    AccountInstalled,
+    BlockApplied,
+    BlockReplicated,
+    BranchInstalled,
+    StepBlockApplied,
+    StepBlockReplicated,
+)
+from pushsum.accounts.sums import compute_model_digest, encode_values
+from pushsum.accounts.value_grid import ValueGrid, choose_grids
+from pushsum.accounts.version import Version
+from pushsum.base.arrays import Float64Array
+from pushsum.errors import ProtocolError
+from pushsum.replication.link import Link
+from pushsum.replication.recent_blocks import drop_joined_models
+from pushsum.replication.replica_server import ReplicaServer
+from pushsum.roster.context import Context
+from pushsum.roster.neighbors import Neighbor, Neighbors
+from pushsum.rpc.calls import Call, CallState, Request
+from pushsum.wire.messages.calls import PayloadReference
+from pushsum.wire.messages.catch_up import CatchUpReply, CatchUpRequest, Origin
+from pushsum.wire.messages.collections import Capability
+from pushsum.wire.messages.shares import CallBody
+
+# The first and the longest pause before asking a busy neighbor again.
+_MIN_RETRY_ROUNDS, _MAX_RETRY_ROUNDS = 0.03, 0.25
+# A download from a slow neighbor pauses after this long, if a fast one is ahead too. It resumes where it was.
+_MAX_SLOW_SOURCE_ROUNDS = 1
+_MAX_RELAY_DELAY_ROUNDS = 1.5
+_logger = logging.getLogger(__name__)
+
+
+class Replica:
+    def __init__(self, context: Context, neighbors: Neighbors, link: Link, stripe_index: int) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        self._stripe = context.state.stripes[stripe_index]
+        self._server = ReplicaServer(context, link.uplink, stripe_index)
+        self._downlink = link.downlink
+        self._call: Call[CallBody] | None = None
+        # The neighbors that are ahead, and the replica and the neighbors' revision for which that was computed.
+        self._sources: list[Neighbor] = []
+        self._compared: tuple[ref[AccountSet], ref[Progress], int] | None = None
+        # By peer id, those that have refused since the last download: when to ask again, and the pause until then.
+        self._busy: dict[int, tuple[float, float]] = {}
+        # While this replica is behind, the time from which it downloads large replies through a relay.
+        self._relay_deadline: float | None = None
+        self._cached_models: list[PayloadReference] = []
+        # What the callee had reported.
+        self._requested = Version()
+        # The time and `Calls.received_bytes` at the request.
+        self._requested_at, self._requested_at_bytes = -math.inf, 0
+        # Whether the next request asks for whole accounts, because this peer's blocks are another branch.
+        self._has_fork = False
+        # A neighbor's version at a heartbeat, and the time of that. The replica is as recent once it has reached it.
+        self._goal: tuple[Version, float] | None = None
+        self.synced_at: float | None = None
+        # The heights at the start of this run, until `Witnesses` has confirmed that no account has grown unseen.
+        self.unconfirmed_heights = self.accounts.heights
+
+    @property
+    def accounts(self) -> AccountSet:
+        return self._context.state.accounts[self._stripe.index]
+
+    @property
+    def progress(self) -> Progress:
+        return self._context.state.progress[self._stripe.index]
+
+    @property
+    def version(self) -> Version:
+        return Version(self.accounts.heights, self.progress.heads)
+
+    @property
+    def unreplicated(self) -> Version:
+        """The blocks of this peer that have its own entries, and are on no other disk yet."""
+        state, index = self._context.state, self._stripe.index
+        return Version(state.logs[index].unreplicated, state.step_logs[index].unreplicated)
+
+    @property
+    def is_catching_up(self) -> bool:
+        return self._call is not None or bool(self._sources)
+
+    def record_goal(self, version: Version, sent_at: float) -> None:
+        """Note that a replica with `version` had all that the swarm had settled at the time `sent_at`."""
+        if self._goal is None or not self.is_catching_up:
+            self._goal = version, sent_at
+            self._check_goal()
+
+    def record_replicas(self, version: Version) -> None:
+        """Note that a neighbor has synced `version`. It may stop right after saying so."""
+        index, unreplicated = self._stripe.index, self.unreplicated
+        for key, height in unreplicated.heights.items():
+            if version.heights.get(key, 0) >= height:
+                self._context.write(BlockReplicated(index, key), False)
+        for key, height in unreplicated.heads.items():
+            if version.heads.get(key, 0) >= height or version.heads == self.progress.heads:
+                self._context.write(StepBlockReplicated(index), False)
+
+    def save_own_block(self, block: Block, data: bytes) -> None:
+        previous = self.accounts.by_id.get(block.head.account_id)
+        owner_ids = {self.accounts.by_id[key].head.owner_id for key in block.absorbed}
+        owner_ids |= {previous.head.owner_id} if previous else set()
+        assert owner_ids <= {self._context.state.peer_id}, "only its owner may change an account"
+        self._save_block(self.accounts.compress_block(block), data, is_own=True)
+        self._context.counters["blocks_settled"] += 1
+
+    def save_own_step_block(self, block: StepBlock, data: bytes) -> None:
+        assert block.parents == self.progress.heads, "an owner's step block merges all branches"
+        self._save_step_block(block.compress_manifest(self.progress.manifest), data, is_own=True)
+        self._context.counters["step_blocks_settled"] += 1
+
+    def open_branch(self) -> None:
+        """Fix the model from which the swarm trains. It has no step weight, so any trained branch outweighs it."""
+        context = self._context
+        self._save_origin(Origin(context.rng.getrandbits(63), context.incarnation, self._compute_origin_digest()))
+
+    def choose_grids(self, mass: Float64Array, divisor: float) -> tuple[ValueGrid, ...]:
+        """Return the grids for this peer's next step block, which adds `mass / divisor`."""
+        branch, context = self.progress.merged, self._context
+        assert branch is not None, "a step block follows `open_branch`"
+        tolerance = context.settings.agreement_tolerance
+        return choose_grids(context.state.schema, self._stripe, branch.values, mass, divisor, tolerance)
+
+    def handle_request(self, request: Request[CallBody], body: CatchUpRequest) -> None:
+        self._server.handle_request(request, body)
+
+    def advance(self) -> tuple[int, float] | None:
+        """If the download of one block with mass has just ended, return its source and its part of the time."""
+        download = None
+        self._server.advance()
+        if (call := self._call) is not None and call.is_finished:
+            self._end_call()
+            self._handle_reply(call)
+            is_block = isinstance(call.reply, CatchUpReply) and not (call.reply.accounts or call.reply.branches)
+            if is_block and sum(len(data) > self._stripe.size // 4 for data in call.payloads) == 1:
+                size_bytes = sum(map(len, call.payloads))
+                total_bytes = max(size_bytes, self._context.calls.received_bytes - self._requested_at_bytes)
+                download = (
+                    call.contact.peer_id,
+                    (self._context.clock.now - self._requested_at) * size_bytes / total_bytes,
+                )
+            self._check_goal()
+        if self._compared != (
+            inputs := (ref(self.accounts), ref(self.progress), self._neighbors.revisions[self._stripe.index])
+        ):
+            self._compared = inputs
+            self._compare_versions()
+        if self._call is None:
+            if (source := self._choose_source()) is None:
+                self._downlink.release(self._stripe.index)
+            elif self._downlink.try_start(self._stripe.index, source.contact.peer_id):
+                self._request_blocks(source)
+        return download
+
+    def _choose_source(self) -> Neighbor | None:
+        if not self._sources:
+            self._relay_deadline = None
+            return None
+        clock, get_connection = self._context.clock, self._context.connections.get_by_peer_id
+        self._sources = [each for each in self._sources if get_connection(each.contact.peer_id) is each.connection]
+        ready = [each for each in self._sources if clock.is_due(self._busy.get(each.contact.peer_id, (-math.inf,))[0])]
+        return max(ready, key=self._rank_source, default=None)
+
+    def _compare_versions(self) -> None:
+        index = self._stripe.index
+        versions = {each: each.versions[index] for each in self._neighbors.list_reporting() if index in each.versions}
+        if self._call is not None and not self._has_slow_source(self._call, versions):
+            return
+        own = self.version
+        self._sources = [each for each, version in versions.items() if version != own and self._find_unreached(version)]
+        if self._call is not None and any(each.capability > Capability.SLOW for each in self._sources):
+            self._call.cancel()
+            self._end_call()
+
+    def _end_call(self) -> None:
+        self._call = self._compared = None
+        self._downlink.release(self._stripe.index)
+
+    def _has_slow_source(self, call: Call[CallBody], neighbors: Iterable[Neighbor]) -> bool:
+        clock = self._context.clock
+        return clock.now > self._requested_at + _MAX_SLOW_SOURCE_ROUNDS * clock.period_s and any(
+            each.capability is Capability.SLOW and each.contact.peer_id == call.contact.peer_id for each in neighbors
+        )
+
+    def _find_unreached(self, version: Version) -> Version:
+        return Version(self.accounts.find_unreached(version.heights), self.progress.find_unreached(version.heads))
+
+    def _rank_source(self, neighbor: Neighbor) -> tuple[bool, bool, int, float]:
+        is_fast = neighbor.capability is not Capability.SLOW
+        download_count = self._downlink.count_downloads(neighbor.contact.peer_id)
+        return is_fast, not neighbor.connection.is_relayed, -download_count, self._context.rng.random()
+
+    def _request_blocks(self, source: Neighbor) -> None:
+        self._requested_at, self._requested_at_bytes = self._context.clock.now, self._context.calls.received_bytes
+        self._requested = source.versions[self._stripe.index]
+        missing = self._find_unreached(self._requested)
+        is_behind = any(height > self.accounts.heights.get(key, -1) + 1 for key, height in missing.heights.items())
+        if is_behind and not self._requested.heads:
+            self._cache_shared_models()
+        digest = self._compute_origin_digest() if missing.heads and not self.progress.branches else 0
+        steps = {each.stop: each.author_id for each in self._context.state.step_logs[self._stripe.index].entries}
+        is_slow, needs_small_reply = self._downlink.is_slow(), self._expects_direct_source(source)
+        request = CatchUpRequest(
+            self._stripe.index, self.version, missing, self._has_fork, digest, is_slow, needs_small_reply, steps
+        )
+        self._call, self._has_fork = self._context.calls.start_call(source.contact, request), False
+
+    def _expects_direct_source(self, source: Neighbor) -> bool:
+        """Return whether to spare the relay of `source`, since a direct neighbor will probably have its blocks soon."""
+        clock = self._context.clock
+        if not source.connection.is_relayed or source.capability is Capability.UNAVAILABLE:
+            return False
+        self._relay_deadline = self._relay_deadline or clock.now + _MAX_RELAY_DELAY_ROUNDS * clock.period_s
+        return clock.now < self._relay_deadline and any(
+            each.capability > Capability.SLOW and not each.connection.is_relayed for each in self._neighbors.linked
+        )
+
+    def _cache_shared_models(self) -> None:
+        """Spare the download of the values that this peer has, if they come with a whole account or its first block."""
+        payloads = [each.data for each in self._context.state.logs[self._stripe.index].entries if each.model_digest]
+        models = (account.final.shared_model for account in self.accounts.by_id.values())
+        payloads += [encode_values(each.values) for each in models if each]
+        self._cached_models = list(map(self._context.calls.cache_payload, payloads))
+
+    def _release_joined_models(self) -> None:
+        """Free their memory, since they no longer count once the stripe has a branch."""
+        drop_joined_models(self._server.recent_blocks)
+        while self._cached_models:
+            self._context.calls.evict_payload(self._cached_models.pop())
+
+    def _handle_reply(self, call: Call[CallBody]) -> None:
+        if call.state is CallState.REFUSED:
+            clock, (_, pause_rounds) = self._context.clock, self._busy.get(call.contact.peer_id, (0.0, 0.0))
+            pause_rounds = min(max(_MIN_RETRY_ROUNDS, 1.5 * pause_rounds), _MAX_RETRY_ROUNDS)
+            pause_s = pause_rounds * clock.period_s * self._context.rng.uniform(0.5, 1.5)
+            self._busy[call.contact.peer_id] = clock.now + pause_s, pause_rounds
+            return
+        self._busy.clear()
+        previous = self.version
+        try:
+            if isinstance(call.reply, CatchUpReply):
+                self._install_reply(call.reply, call.payloads)
+                if self.accounts.heights != previous.heights and self.accounts.has_duplicate_entry():
+                    self._report_fork("an entry of that directory is final in two accounts, and counts twice")
+        except AccountForkError as error:
+            self._report_fork(str(error))
+            self._has_fork = True
+        except ProtocolError as error:
+            self._context.refuse_peer(call.contact, error)
+        if self.version == previous:
+            self._neighbors.discard_version(call.contact.peer_id, self._stripe.index, self._requested)
+
+    def _report_fork(self, evidence: str) -> None:
+        if not self._context.counters["account_forks"]:
+            _logger.error("A copied data directory has forked stripe %d: %s", self._stripe.index, evidence)
+        self._context.counters["account_forks"] += 1
+
+    def _install_reply(self, reply: CatchUpReply, payloads: list[bytes]) -> None:
+        expected_count = len(reply.step_blocks) + len(reply.branches) + len(reply.blocks)
+        expected_count += sum(each.payload_count for each in reply.accounts)
+        if len(payloads) != expected_count:
+            raise ProtocolError(f"a CatchUpReply must have {expected_count} payloads, got {len(payloads)}")
+        if reply.origin is not None:
+            # The accounts in the reply lack the joined models, so nothing of it may be installed without a branch.
+            if self.progress.branches or reply.origin.digest != self._compute_origin_digest():
+                return
+            self._save_origin(reply.origin)
+        remaining: Iterator[bytes] = iter(payloads)
+        for step_block in reply.step_blocks:
+            data = next(remaining)
+            if self.progress.can_apply(step_block):
+                self._save_step_block(step_block, data)
+                self._context.counters["step_blocks_received"] += 1
+        for branch in reply.branches:
+            data = next(remaining)
+            if self.progress.find_unreached({branch.head.chain_id: branch.head.height}):
+                self._context.save_record(BranchInstalled(self._stripe.index, branch, data, reply.divisors))
+                self._release_joined_models()
+                self._context.counters["branches_received"] += 1
+        for block in reply.blocks:
+            data = next(remaining)
+            if self.accounts.can_apply(block):
+                self._save_block(block, data)
+                self._context.counters["blocks_received"] += 1
+        for header in reply.accounts:
+            masses = tuple(islice(remaining, header.payload_count))
+            if self.accounts.find_unreached({header.head.account_id: header.head.height}):
+                previous = self.accounts.final_header.manifest
+                self._context.save_record(AccountInstalled(self._stripe.index, header, masses))
+                if (manifest := self.accounts.final_header.manifest) | previous != manifest:
+                    self._report_fork(
+                        f"height {header.head.height} of account {header.head.account_id:x} lacks final entries"
+                    )
+                self._context.counters["accounts_received"] += 1
+
+    def _compute_origin_digest(self) -> int:
+        return compute_model_digest(self._context.state.compute_origin(self._stripe.index).data)
+
+    def _save_origin(self, origin: Origin) -> None:
+        head = BranchHead(origin.chain_id, 1, origin.writer_id)
+        header = BranchHeader(head, {head.chain_id: ChainTotal(1)}, Manifest())
+        self._context.save_record(BranchInstalled(self._stripe.index, header, b""))
+        self._server.origin = origin
+
+    def _save_block(self, block: Block, data: bytes, *, is_own: bool = False) -> None:
+        self._context.save_record(BlockApplied(self._stripe.index, block, data, is_own))
+        self._server.recent_blocks.add_block((block.head.account_id, block.head.height), block, data)
+
+    def _save_step_block(self, block: StepBlock, data: bytes, *, is_own: bool = False) -> None:
+        previous = self.progress.manifest
+        self._context.save_record(StepBlockApplied(self._stripe.index, block, data, is_own))
+        self._server.recent_divisors.add_block(previous, self.progress.branches[block.head.chain_id].header)
+        self._server.recent_step_blocks.add_block((block.head.chain_id, block.head.height), block, data)
+        self._release_joined_models()
+
+    def _check_goal(self) -> None:
+        if self._goal is not None and not self._find_unreached(self._goal[0]):
+            sent_at = self._goal[1]
+            self._goal, self.synced_at = None, sent_at if self.synced_at is None else max(self.synced_at, sent_at)

@@ -1,0 +1,136 @@
+"""Answers the catch-up requests for one stripe: with recent blocks if they suffice, and otherwise with whole states."""
+
+import math
+from itertools import islice
+
+from pushsum.accounts.account import Account, Block, Head
+from pushsum.accounts.branches import Branch, BranchHead, BranchHeader, StepBlock
+from pushsum.accounts.step_log import MAX_STEP_ENTRY_COUNT
+from pushsum.accounts.sums import Heights, Lane
+from pushsum.accounts.value_grid import encode_branch_values, estimate_branch_size_bytes
+from pushsum.replication.link import Uplink
+from pushsum.replication.recent_blocks import RecentBlocks, RecentDivisors, find_account_blocks, find_step_blocks
+from pushsum.roster.context import Context
+from pushsum.rpc.cache import ExpiringCache
+from pushsum.rpc.calls import Request
+from pushsum.wire.messages.catch_up import CatchUpReply, CatchUpRequest, Origin
+from pushsum.wire.messages.shares import CallBody
+
+# A reply has no further account or branch once it has this many payloads. The caller then asks again.
+_MAX_REPLY_PAYLOAD_COUNT = 32
+_ACCOUNT_BYTES_PER_VALUE = 4
+# The coded values of this many whole states are kept for further callers, for this long.
+_MAX_ENCODING_COUNT = 2
+_ENCODING_RETENTION_ROUNDS = 1
+
+
+class ReplicaServer:
+    def __init__(self, context: Context, uplink: Uplink, stripe_index: int) -> None:
+        self._context = context
+        self._uplink = uplink
+        self._stripe = stripe = context.state.stripes[stripe_index]
+        self.recent_blocks = RecentBlocks[Block](_ACCOUNT_BYTES_PER_VALUE * stripe.size)
+        self.recent_step_blocks = RecentBlocks[StepBlock](estimate_branch_size_bytes(context.state.schema, stripe))
+        self.recent_divisors = RecentDivisors()
+        # The first branch, if this run has built it from its own model.
+        self.origin: Origin | None = None
+        # The flag is whether the stripe has a branch, which removes the joined models from an account.
+        self._encodings = ExpiringCache[tuple[Head | BranchHead, bool], list[bytes]](_MAX_ENCODING_COUNT, 0)
+
+    def handle_request(self, request: Request[CallBody], body: CatchUpRequest) -> None:
+        origin = self.origin if self.origin and not body.known.heads else None
+        origin = origin if origin and origin.digest == body.origin_digest else None
+        step_blocks, branches = self._select_progress(body, {origin.chain_id: 1} if origin else body.known.heads)
+        blocks, accounts = self._select_accounts(body)
+        block_size_bytes = sum(len(data) for _, data in (*step_blocks, *blocks))
+        is_large = bool(branches or accounts) or block_size_bytes > self._stripe.size // 4
+        if is_large and (
+            body.needs_small_reply or not self._uplink.try_admit(request.sender.peer_id, self._stripe.index)
+        ):
+            request.refuse()
+            return
+        payloads = [data for _, data in step_blocks] + [data for each in branches for data in self._encode_state(each)]
+        payloads += [data for _, data in blocks] + [data for each in accounts for data in self._encode_state(each)]
+        reply = CatchUpReply(
+            tuple(block for block, _ in step_blocks),
+            tuple(each.header for each in branches),
+            tuple(block for block, _ in blocks),
+            tuple(each.build_header() for each in accounts),
+            origin if step_blocks else None,
+            self._find_divisors(body, [each.header for each in branches]),
+        )
+        request.send_reply(reply, payloads)
+        if is_large:
+            self._uplink.record_download(request, is_caller_slow=body.is_slow)
+
+    def advance(self) -> None:
+        self._uplink.advance()
+        self._encodings.remove_expired(self._context.clock.now)
+
+    def _find_divisors(self, body: CatchUpRequest, branches: list[BranchHeader]) -> dict[int, float]:
+        steps = islice(body.pending_steps.items(), MAX_STEP_ENTRY_COUNT) if branches else ()
+        divisors = (
+            (stop, self.recent_divisors.find_divisor(author_id, stop, branches)) for stop, author_id in steps if stop
+        )
+        return {stop: divisor for stop, divisor in divisors if divisor is not None}
+
+    def _encode_state(self, state: Account | Branch) -> list[bytes]:
+        clock, bounds = self._context.clock, self._stripe.bounds
+        head = state.head if isinstance(state, Account) else state.header.head
+        key = head, bool(self._context.state.progress[self._stripe.index].branches)
+        if (payloads := self._encodings.get(key)) is None:
+            payloads = (
+                state.encode_payloads(bounds)
+                if isinstance(state, Account)
+                else [encode_branch_values(state.values, bounds)]
+            )
+            self._encodings.put(key, payloads, 0, clock.now + _ENCODING_RETENTION_ROUNDS * clock.period_s)
+        return payloads
+
+    def _select_progress(
+        self, body: CatchUpRequest, known: Heights
+    ) -> tuple[list[tuple[StepBlock, bytes]], list[Branch]]:
+        """A caller without a branch always gets one, since the accounts in the reply then lack the joined models."""
+        blocks: list[tuple[StepBlock, bytes]] = []
+        branches: list[Branch] = []
+        for chain_id, branch in self._context.state.progress[self._stripe.index].branches.items():
+            if body.known.heads and not any(branch.header.has_block(*each) for each in body.missing.heads.items()):
+                continue
+            head = chain_id, branch.header.head.height
+            chain = None if blocks else find_step_blocks(self.recent_step_blocks, head, known)
+            # An empty chain stands for nothing only if the caller has the head itself, not just its values.
+            if chain or (chain is not None and body.known.heads):
+                blocks = chain
+            elif len(branches) < _MAX_REPLY_PAYLOAD_COUNT:
+                branches.append(branch)
+        return blocks, branches
+
+    def _select_accounts(self, body: CatchUpRequest) -> tuple[list[tuple[Block, bytes]], list[Account]]:
+        """Return all that the caller lacks, heaviest first: one account may have the joins of another's updates."""
+        blocks: list[tuple[Block, bytes]] = []
+        accounts: list[Account] = []
+        candidates = self._context.state.accounts[self._stripe.index].by_id.values() if body.missing.heights else ()
+        for account in sorted(candidates, key=lambda each: -each.final.header.weight_units):
+            if (head := account.head).height <= body.known.heights.get(head.account_id, 0):
+                continue
+            chain = find_account_blocks(self.recent_blocks, head.account_id, head.height, body.known.heights)
+            if chain is None or body.needs_whole_accounts or self._is_smaller(account, chain, body):
+                accounts.append(account)
+            else:
+                blocks += chain
+            if len(blocks) + sum(1 + len(each.tentative) for each in accounts) >= _MAX_REPLY_PAYLOAD_COUNT:
+                break
+        return blocks, accounts
+
+    def _is_smaller(self, account: Account, chain: list[tuple[Block, bytes]], body: CatchUpRequest) -> bool:
+        """Return whether `account` is less to download than `chain`.
+
+        A caller that knows that it lacks several blocks has cached its shared model, and so does not download that.
+        """
+        account_id, sizes = account.head.account_id, [len(data) for _, data in chain]
+        is_behind = body.missing.heights.get(account_id, 0) > body.known.heights.get(account_id, math.inf) + 1
+        if not is_behind or sum(size > self._stripe.size // 4 for size in sizes) < 2:
+            return False
+        has_new_model = any(block.lane is Lane.SHARED_MODEL and data for block, data in chain)
+        payloads = self._encode_state(account)[not has_new_model :]
+        return sum(map(len, payloads)) + len(account.final.manifest.data) < sum(sizes)

@@ -1,0 +1,53 @@
+"""Confirms after a restart that this disk is not behind its own past.
+
+The restore of a whole file system looks like a crash. Extending an account that has grown since would fork it, so a
+peer leaves the accounts of its earlier run alone until it has caught up with witnesses: peers that it knew then. They
+may have been restored too, so one suffices only if it is confirmed itself. Otherwise they must have most of the weight.
+"""
+
+from collections.abc import Sequence
+
+from pushsum.replication.replica import Replica
+from pushsum.roster.context import Context
+from pushsum.roster.neighbors import Neighbors
+
+# Most of a large fleet is never online at once, and each account that waits costs every peer a stripe.
+_MAX_WAIT_ROUNDS = 360
+
+
+class Witnesses:
+    def __init__(self, context: Context, neighbors: Neighbors, replicas: Sequence[Replica]) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        self._replicas = replicas
+        state = context.state
+        self._known_units = {key: each.weight_units for key, each in state.joins.items() if not each.has_left}
+        self._required_units = sum(self._known_units.values()) // 2 - self._known_units.pop(state.join_id, 0)
+        self._seen_ids: set[int] = set()
+        self._confirm_at: float | None = None
+
+    @property
+    def is_confirmed(self) -> bool:
+        return not any(each.unconfirmed_heights for each in self._replicas)
+
+    def advance(self, *, is_alone: bool) -> None:
+        if self.is_confirmed:
+            return
+        clock, reporting = self._context.clock, self._neighbors.list_reporting()
+        witnesses = [each for each in reporting if each.contact.peer_id in self._known_units]
+        self._seen_ids.update(each.contact.peer_id for each in witnesses)
+        if witnesses and self._confirm_at is None:
+            self._confirm_at = clock.now + _MAX_WAIT_ROUNDS * clock.period_s
+        has_most_weight = (
+            bool(witnesses) and sum(map(self._known_units.__getitem__, self._seen_ids)) > self._required_units
+        )
+        is_overdue = self._confirm_at is not None and clock.now >= self._confirm_at
+        if (
+            is_alone
+            or has_most_weight
+            or is_overdue
+            or any(each.report and each.report.profile.is_confirmed for each in witnesses)
+        ):
+            for replica in self._replicas:
+                if not replica.is_catching_up:
+                    replica.unconfirmed_heights = {}

@@ -1,0 +1,1 @@
+"""Who is there: neighbors, the owners that are alive, and the peers that have joined."""

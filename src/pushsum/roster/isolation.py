@@ -1,0 +1,57 @@
+"""Whether this peer is in touch with its swarm.
+
+An isolated owner renews its own heartbeats, which says nothing about what the others have settled. If a stale peer then
+meets only a new one, that would adopt the outdated estimate. So both first search for another member. That is needless
+once the swarm has trained, when no adoption moves the model, or if most weight has stopped in this peer's sight.
+"""
+
+from pushsum.base.limits import BoundedDict
+from pushsum.roster.context import Context
+from pushsum.roster.neighbors import Neighbors
+from pushsum.wire.messages.collections import Capability
+
+_SEARCH_ROUNDS = 24
+_MAX_STOPPED_COUNT = 256
+
+
+class Isolation:
+    def __init__(self, context: Context, neighbors: Neighbors) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        # The neighbors whose last report said that they were stopping.
+        self._stopped_ids = BoundedDict[int, None](_MAX_STOPPED_COUNT)
+        self._search_started_at: float | None = None
+        self.is_searching = False
+
+    def is_connected(self, *, is_alone: bool) -> bool:
+        clock = self._context.clock
+        # Dead connections time out one after another, which can take longer than this.
+        has_heard = any(clock.now - each.heard_at <= clock.staleness_limit_s for each in self._context.connections)
+        return is_alone or (has_heard and not self.is_searching)
+
+    def advance(self, *, is_alone: bool) -> None:
+        clock, state, reporting = self._context.clock, self._context.state, self._neighbors.list_reporting()
+        has_trained = any(each.branches for each in state.progress)
+        for neighbor in () if has_trained else reporting:
+            if neighbor.capability is not Capability.UNAVAILABLE:
+                self._stopped_ids.pop(neighbor.contact.peer_id, None)
+            elif neighbor.contact.peer_id in state.joins:
+                self._stopped_ids.put(neighbor.contact.peer_id, None)
+        if (
+            not clock.is_stale
+            or is_alone
+            or has_trained
+            or self._neighbors.count_members()
+            or self._knows_most_weight()
+        ):
+            self._search_started_at, self.is_searching = None, False
+            return
+        if self._search_started_at is None and reporting:
+            self._search_started_at = clock.now
+        started_at = self._search_started_at
+        self.is_searching = started_at is None or not clock.is_due(started_at + _SEARCH_ROUNDS * clock.period_s)
+
+    def _knows_most_weight(self) -> bool:
+        state = self._context.state
+        units = state.weight_units + sum(state.joins[each].weight_units for each in self._stopped_ids)
+        return bool(self._stopped_ids) and 2 * units > state.join_totals.weight_units_by_generation.total()

@@ -1,0 +1,50 @@
+"""Which owner of a stripe is alive, and which neighbor is nearer to it.
+
+Heartbeats flood the neighbor graph. The neighbor from which the newest one came first is the next hop to that owner.
+Of several owners, all peers prefer the one with the lowest account id. Any number of owners is safe.
+"""
+
+from dataclasses import dataclass
+
+from pushsum.base.limits import BoundedDict
+from pushsum.roster.context import Context
+from pushsum.wire.messages.reports import Heartbeat
+
+# An owner counts as alive for this many rounds after a heartbeat, plus the timeout of a connection.
+_HEARTBEAT_ROUNDS = 1.5
+_MAX_TRACKED_ACCOUNT_COUNT = 32
+
+
+@dataclass(frozen=True, slots=True)
+class OwnerRoute:
+    heartbeat: Heartbeat
+    # When the owner sent it, not counting the time in transit.
+    sent_at: float
+    # This peer's own id if it is the owner.
+    next_hop_id: int
+
+
+class OwnerTracker:
+    def __init__(self, context: Context, stripe_index: int) -> None:
+        self._context = context
+        self._stripe_index = stripe_index
+        self._routes = BoundedDict[int, OwnerRoute](_MAX_TRACKED_ACCOUNT_COUNT)
+        self._timeout_s = 0.0
+        # The preferred owner that is alive, as of the last `advance` or heartbeat.
+        self.route: OwnerRoute | None = None
+
+    def record_heartbeat(self, heartbeat: Heartbeat, age_s: float, sender_id: int) -> None:
+        known = self._routes.get(heartbeat.account_id)
+        if known is None or heartbeat.version > known.heartbeat.version:
+            self._routes.put(heartbeat.account_id, OwnerRoute(heartbeat, self._context.clock.now - age_s, sender_id))
+            self.advance(self._context.connections.timeouts.failure_s)
+
+    def is_alive(self, account_id: int) -> bool:
+        route = self._routes.get(account_id)
+        return route is not None and not self._context.clock.is_due(route.sent_at + self._timeout_s)
+
+    def advance(self, failure_s: float) -> None:
+        self._timeout_s = _HEARTBEAT_ROUNDS * self._context.clock.period_s + failure_s
+        absorbed_ids = self._context.state.accounts[self._stripe_index].absorbed_ids
+        alive_ids = [key for key in self._routes if key not in absorbed_ids and self.is_alive(key)]
+        self.route = self._routes[min(alive_ids)] if alive_ids else None

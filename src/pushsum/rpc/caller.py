@@ -1,0 +1,209 @@
+"""The outbound calls to other peers.
+
+A request is sent once, and then polled for. Each send is an overlay request, so the overlay pings a callee that does
+not respond, and closes its connection if that stays silent.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from functools import partial
+from typing import Generic
+
+from pushsum.base.limits import BoundedDict
+from pushsum.errors import ProtocolError
+from pushsum.overlay.connection import Connection
+from pushsum.overlay.connections import Contact
+from pushsum.rpc.handles import B, Call, CallState
+from pushsum.rpc.payloads import Downloads, Fetch, PayloadStore
+from pushsum.rpc.transport import Transport
+from pushsum.wire.messages.calls import (
+    CallContent,
+    CallPoll,
+    CallRelease,
+    CallReleaseReply,
+    CallReply,
+    CallRequest,
+    CallStatus,
+    CallStatusCode,
+)
+
+MAX_OPEN_CALL_COUNT = 8192
+MAX_OPEN_RELEASE_COUNT = 4096
+# A call fails after this many failure timeouts without a connection.
+MAX_DISCONNECTED_TIMEOUTS = 2
+# With a call id, these are the keys in `Connection.requests`.
+_CALL = "call"
+_RELEASE = "call release"
+
+
+@dataclass(slots=True)
+class _OutboundCall(Generic[B]):
+    call_id: int
+    call: Call[B]
+    content: CallContent
+    # When the call started or last had a connection. Earlier dial failures do not count.
+    connected_at: float
+    # The `Transport.running_time` since which there has been no connection.
+    disconnected_since: float | None = None
+    # The connection and the time of the last request or poll.
+    connection: Connection | None = None
+    sent_at: float = -math.inf
+    reply_fetch: Fetch | None = None
+
+
+class Caller(Generic[B]):
+    def __init__(
+        self,
+        transport: Transport,
+        store: PayloadStore,
+        downloads: Downloads,
+        encode: Callable[[B], bytes],
+        decode: Callable[[bytes], B],
+        first_call_id: int,
+    ) -> None:
+        self._transport = transport
+        self._store = store
+        self._downloads = downloads
+        self._encode = encode
+        self._decode = decode
+        self._next_call_id = first_call_id
+        self._open: dict[int, _OutboundCall[B]] = {}
+        # By call id, the unacknowledged releases and the connection on which each was last sent.
+        self._releases = BoundedDict[int, tuple[CallRelease, Connection]](MAX_OPEN_RELEASE_COUNT)
+
+    def start_call(self, contact: Contact, body: B, payloads: Sequence[bytes]) -> Call[B]:
+        call_id = self._next_call_id
+        self._next_call_id += 1
+        content = self._store.pin_content(self._encode(body), payloads)
+        call: Call[B] = Call(contact, partial(self._cancel_call, call_id))
+        entry = self._open[call_id] = _OutboundCall(call_id, call, content, self._transport.clock.now)
+        if len(self._open) > MAX_OPEN_CALL_COUNT:
+            self._fail_call(entry)
+        else:
+            self._advance_call(entry, self._transport.poll_interval_s)
+        return call
+
+    def handle_reply(self, connection: Connection, reply: CallReply) -> None:
+        entry = self._match_response(connection, reply.call_id)
+        if entry is None or entry.reply_fetch is not None:
+            return
+        try:
+            entry.reply_fetch = self._downloads.start_fetch(connection.contact, reply.content)
+        except ProtocolError:
+            self._fail_call(entry)
+            raise
+        self._collect_reply(entry)
+
+    def handle_status(self, connection: Connection, status: CallStatus) -> None:
+        entry = self._match_response(connection, status.call_id)
+        if entry is None or status.code is CallStatusCode.PENDING:
+            return
+        if status.code is CallStatusCode.UNKNOWN and entry.reply_fetch is None:
+            self._send_call(entry, connection, is_poll=False)
+        else:
+            self._fail_call(entry, CallState.REFUSED)
+
+    def handle_release_reply(self, connection: Connection, reply: CallReleaseReply) -> None:
+        if self._transport.connections.complete_request(connection, (_RELEASE, reply.call_id)) is not None:
+            self._releases.pop(reply.call_id, None)
+
+    def collect_replies(self) -> None:
+        """Finish the calls whose fetch has ended. Afterwards, raise ProtocolError if a body was malformed."""
+        errors = []
+        for entry in list(self._open.values()):
+            try:
+                self._collect_reply(entry)
+            except ProtocolError as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+
+    def advance(self) -> None:
+        if self._open:
+            poll_interval_s = self._transport.poll_interval_s
+            for entry in list(self._open.values()):
+                self._advance_call(entry, poll_interval_s)
+        for call_id, (release, connection) in list(self._releases.items()):
+            if (_RELEASE, call_id) not in connection.requests:
+                del self._releases[call_id]
+                self._send_release(connection.contact, release)
+
+    def _advance_call(self, entry: _OutboundCall[B], poll_interval_s: float) -> None:
+        clock, connections, contact = self._transport.clock, self._transport.connections, entry.call.contact
+        if connections.has_failed(contact, entry.connected_at):
+            self._fail_call(entry)
+        elif (connection := connections.connect(contact)) is None:
+            if entry.disconnected_since is None:
+                entry.disconnected_since = self._transport.running_time
+            timeout_s = MAX_DISCONNECTED_TIMEOUTS * connections.timeouts.failure_s
+            if self._transport.is_due(entry.disconnected_since + timeout_s):
+                self._fail_call(entry)
+        elif connection.contact.incarnation != contact.incarnation:
+            self._fail_call(entry)
+        else:
+            entry.connected_at, entry.disconnected_since = clock.now, None
+            if connection is not entry.connection or clock.is_due(entry.sent_at + poll_interval_s):
+                self._send_call(entry, connection, is_poll=entry.connection is not None)
+
+    def _send_call(self, entry: _OutboundCall[B], connection: Connection, *, is_poll: bool) -> None:
+        clock, interval_s = self._transport.clock, self._transport.poll_interval_s
+        interval_ms = math.ceil(1000 * interval_s)
+        message: CallPoll | CallRequest
+        if is_poll:
+            # A reply may be waiting on a full link, to which each poll would add another copy.
+            is_reply_due = (_CALL, entry.call_id) in connection.requests
+            message = CallPoll(entry.call_id, interval_ms, has_reply=is_reply_due or entry.reply_fetch is not None)
+        else:
+            message = CallRequest(entry.call_id, interval_ms, entry.content)
+            self._store.count_inline_bytes(entry.content)
+        self._transport.send_request(connection, message, (_CALL, entry.call_id))
+        entry.connection, entry.sent_at = connection, clock.now
+        clock.schedule(clock.now + interval_s)
+
+    def _match_response(self, connection: Connection, call_id: int) -> _OutboundCall[B] | None:
+        """Complete the overlay request of `call_id`. Return the call if it is open and was sent to that peer."""
+        self._transport.connections.complete_request(connection, (_CALL, call_id))
+        if (entry := self._open.get(call_id)) is None:
+            return None
+        callee, sender = entry.call.contact, connection.contact
+        return entry if (callee.peer_id, callee.incarnation) == (sender.peer_id, sender.incarnation) else None
+
+    def _collect_reply(self, entry: _OutboundCall[B]) -> None:
+        if (fetch := entry.reply_fetch) is None:
+            return
+        if fetch.has_failed:
+            self._fail_call(entry)
+        elif not fetch.missing:
+            encoded_body, *payloads = fetch.list_parts()
+            try:
+                body = self._decode(encoded_body)
+            except ProtocolError:
+                self._fail_call(entry)
+                raise
+            entry.call.record_result(CallState.ANSWERED, body, payloads)
+            self._close_call(entry, needs_release=bool(fetch.received))
+
+    def _cancel_call(self, call_id: int) -> None:
+        self._close_call(self._open[call_id], needs_release=True)
+
+    def _fail_call(self, entry: _OutboundCall[B], state: CallState = CallState.FAILED) -> None:
+        entry.call.record_result(state)
+        self._transport.counters["calls_refused" if state is CallState.REFUSED else "calls_failed"] += 1
+        # `advance` runs last in a batch, so the call's owner needs another batch to see the failure.
+        self._transport.clock.schedule(self._transport.clock.now)
+        self._close_call(entry, needs_release=state is CallState.FAILED)
+
+    def _close_call(self, entry: _OutboundCall[B], *, needs_release: bool) -> None:
+        del self._open[entry.call_id]
+        self._store.unpin_content(entry.content)
+        if entry.reply_fetch is not None:
+            self._downloads.abort_fetch(entry.reply_fetch)
+        if needs_release and entry.connection is not None:
+            self._send_release(entry.call.contact, CallRelease(entry.call_id, entry.call.state is CallState.ANSWERED))
+
+    def _send_release(self, callee: Contact, release: CallRelease) -> None:
+        """Send `release` if `callee` is connected. Otherwise the callee's request expires."""
+        if (connection := self._transport.connections.get_by_contact(callee)) is not None:
+            self._transport.send_request(connection, release, (_RELEASE, release.call_id))
+            self._releases.put(release.call_id, (release, connection))

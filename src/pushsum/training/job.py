@@ -1,0 +1,308 @@
+"""`run_training_job`: a training loop that pushsum controls, so it need not infer what a change of the model means.
+
+Estimates are loaded only between rounds, and everything that a round changes is its update. Pacing and saving are
+those of `step()`. journal/training-job.md has the design.
+"""
+
+import contextlib
+import copy
+import enum
+import logging
+import math
+import os
+import threading
+import time
+from collections import Counter
+from collections.abc import Callable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
+from typing import Any, Generic, SupportsFloat
+
+from pushsum.base.arrays import Array, Tensors
+from pushsum.errors import BudgetError, InvalidInputError, PeerTimeoutError
+from pushsum.peer.config import check_timeout, check_type
+from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S
+from pushsum.peer.run_budget import Budget
+from pushsum.peer.system_clock import read_clock
+from pushsum.results import Estimate
+from pushsum.training.job_model import JobAdapter, create_job_adapter
+from pushsum.training.job_round import RoundContext, RoundFunctions, RoundOutcome, RoundRunner
+from pushsum.training.job_schedule import WakeSchedule
+from pushsum.training.selection import TensorSelection
+from pushsum.training.settings import TrainerSettings
+from pushsum.training.trainer_core import SHORT_SUSPEND_TIMEOUT_S, Model, TrainerCore
+
+logger = logging.getLogger(__name__)
+
+# What closing the peer may take after a suspend has timed out.
+_CLOSE_DURATION_S = 1.0
+
+
+class JobEndReason(enum.StrEnum):
+    MAX_ROUND_COUNT = enum.auto()
+    DEADLINE = enum.auto()
+    INTERRUPTED = enum.auto()
+    BUDGET_SPENT = enum.auto()
+    # `train_round` has returned a count of 0.
+    NO_EXAMPLES = enum.auto()
+    # A peer with a budget has had no connection or no full batch for `budget_timeout_rounds`.
+    BLOCKED = enum.auto()
+    # The job has started outside the slots of `schedule`, and has not opened the peer.
+    MISSED_SLOT = enum.auto()
+
+
+@dataclass(frozen=True, slots=True)
+class JobResult(Generic[Model]):
+    end_reason: JobEndReason
+    # The Unix time at which to start the next job.
+    next_wake_time: float
+    # The model with the values of `estimate`. Only a pytree is another object than the argument.
+    model: Model = field(repr=False)
+    # The peer's last estimate. If the job has ended before the peer opened, it is None, and `model` is unchanged.
+    estimate: Estimate | None = field(default=None, repr=False)
+    # The calls of `train_round`, those whose training was kept, and those that `evaluate` has dropped.
+    round_count: int = 0
+    accepted_round_count: int = 0
+    rejected_round_count: int = 0
+    # The trainer's event totals, which show what became of the accepted rounds. docs/training.md lists them.
+    counters: Counter[str] = field(default_factory=Counter)
+    # The peer's, such as `bytes_sent` and `exposed_uploads`, from just before its suspend.
+    peer_counters: Counter[str] = field(default_factory=Counter)
+    # Whether all of the peer's training is known to count on another disk. Otherwise the next job publishes the rest.
+    is_published: bool = False
+    user_state: dict[str, Any] = field(default_factory=dict)
+
+
+def run_training_job(
+    data_directory: str | os.PathLike[str],
+    model: Model,
+    train_round: Callable[[Model, RoundContext], SupportsFloat | tuple[Model, SupportsFloat] | None],
+    *,
+    credentials: str | os.PathLike[str],
+    seeds: Sequence[str] = (),
+    deadline_s: float = math.inf,
+    max_round_count: int | None = None,
+    evaluate: Callable[[Model], SupportsFloat] | None = None,
+    max_loss_increase: float = 0.1,
+    transform_update: Callable[[Tensors], Mapping[str, Array]] | None = None,
+    weight: float | None = None,
+    budget: Budget | None = None,
+    schedule: WakeSchedule | None = None,
+    suspend_timeout_s: float = DEFAULT_SUSPEND_TIMEOUT_S,
+    settings: TrainerSettings | None = None,
+    interrupt_event: threading.Event | None = None,
+    **join_arguments: Any,
+) -> JobResult[Model]:
+    """Open the peer in `data_directory`, train `model` with the swarm in rounds, and suspend. Calling it again resumes.
+
+    Args:
+        model: A dict of NumPy arrays, a `torch.nn.Module` or a pytree, without optimizer state.
+        train_round: Trains the model that it is given, with an optimizer that it creates. It returns its example
+            count, or for a pytree `(trained_pytree, example_count)`. A count of 0 discards the round and ends the job.
+        deadline_s: The time from this call by which the job ends, its suspend included.
+        max_round_count: The most calls of `train_round`.
+        evaluate: Returns a model's local loss, before and after each round. It is off by default because it needs the
+            application's data. Pass it to drop harmful rounds, such as one that restores a checkpoint.
+        max_loss_increase: A round is dropped if it raises that loss by more than this fraction of its magnitude.
+        transform_update: Maps an accepted round's delta to the one to submit, for example by clipping it.
+        weight: The expected example count. The divisor of other peers' steps counts it until this job's first one.
+            By default it is the last saved count, and on a new peer 1, which owners scale to the counts of others.
+        budget: The job spends it without pacing, and then returns.
+        schedule: The slots in which phones train together. It is off by default because a job outside them returns at
+            once. Pass it if devices are awake only for minutes, and rarely 8 at a time; see journal/wake-slots.md.
+        suspend_timeout_s: The longest suspend. Training ends this long before `deadline_s`, or at half of it.
+        interrupt_event: Ends the job within 2 s of `train_round` returning. That round is discarded.
+        join_arguments: Those of `Trainer.join`, such as `listen`, `exclude` and `on_update`.
+    """
+    functions = RoundFunctions(train_round, evaluate, transform_update, max_loss_increase)
+    _check_max_round_count(max_round_count)
+    check_type("budget", budget, Budget, is_optional=True)
+    check_type("schedule", schedule, WakeSchedule, is_optional=True)
+    stop_event, settings = _StopEvent(interrupt_event, deadline_s, suspend_timeout_s), _convert_settings(settings)
+    if schedule and schedule.start_delay_s >= stop_event.training_duration_s:
+        raise InvalidInputError(
+            f"deadline_s={deadline_s:g} leaves no time to train after start_delay_s={schedule.start_delay_s:g}"
+        )
+    if (delay_s := schedule.compute_training_delay_s(time.time()) if schedule else 0.0) is None:
+        return JobResult(JobEndReason.MISSED_SLOT, _compute_wake_time(schedule), model)
+    start_time = read_clock() + delay_s
+    try:
+        trainer = _JobTrainer.join(
+            data_directory,
+            model,
+            credentials=credentials,
+            weight=weight,
+            seeds=seeds,
+            settings=settings,
+            budget=budget and replace(budget, is_paced=False),
+            interrupt_event=stop_event,
+            **join_arguments,
+        )
+    except PeerTimeoutError:
+        if (end_reason := stop_event.get_reason()) is None:
+            raise
+        if end_reason is JobEndReason.DEADLINE:
+            logger.warning("the peer did not open in time for deadline_s=%g; check seeds", deadline_s)
+        return JobResult(end_reason, _compute_wake_time(schedule), model)
+    with contextlib.closing(trainer):
+        trainer.start_job(functions, stop_event)
+        return trainer.finish_job(trainer.run_rounds(start_time, max_round_count), schedule)
+
+
+class _StopEvent(threading.Event):
+    """Reads as set once `interrupt_event` is, or from the end of training until the suspend. Callers only poll it."""
+
+    def __init__(self, interrupt_event: threading.Event | None, deadline_s: float, suspend_timeout_s: float) -> None:
+        check_type("interrupt_event", interrupt_event, threading.Event, is_optional=True)
+        check_timeout("deadline_s", deadline_s)
+        check_timeout("suspend_timeout_s", suspend_timeout_s)
+        super().__init__()
+        self._interrupt_event = interrupt_event or threading.Event()
+        self._suspend_timeout_s = suspend_timeout_s
+        self.training_duration_s = max(deadline_s / 2, deadline_s - _CLOSE_DURATION_S - suspend_timeout_s)
+        self._training_deadline = read_clock() + self.training_duration_s
+        self._suspend_deadline = read_clock() + deadline_s - _CLOSE_DURATION_S
+
+    def is_set(self) -> bool:
+        return self.get_reason() is not None
+
+    def get_reason(self) -> JobEndReason | None:
+        if self._interrupt_event.is_set():
+            return JobEndReason.INTERRUPTED
+        return JobEndReason.DEADLINE if read_clock() >= self._training_deadline else None
+
+    def begin_suspend(self) -> float:
+        """Return the timeout of the suspend, which from now on only `interrupt_event` ends early."""
+        self._training_deadline = math.inf
+        max_timeout_s = SHORT_SUSPEND_TIMEOUT_S if self.is_set() else math.inf
+        return max(0.0, min(self._suspend_timeout_s, max_timeout_s, self._suspend_deadline - read_clock()))
+
+
+class _JobTrainer(TrainerCore[Any]):
+    """Runs one job. Each accepted round is one step and one interval."""
+
+    _adapter: JobAdapter
+
+    @staticmethod
+    def create_adapter(model: Any, selection: TensorSelection) -> JobAdapter:
+        return create_job_adapter(model, selection)
+
+    def start_job(self, functions: RoundFunctions, stop_event: _StopEvent) -> None:
+        self._runner, self._stop_event = RoundRunner(functions, self._adapter, self._local_model), stop_event
+        self._outcomes: Counter[RoundOutcome] = Counter()
+
+    def run_rounds(self, start_time: float, max_round_count: int | None) -> JobEndReason:
+        next_round_time, is_prepared = start_time, False
+        while (end_reason := self._find_end_reason(max_round_count, is_prepared=is_prepared)) is None:
+            self._check_credentials()
+            if (now := self._waiter.read_clock()) < next_round_time or not is_prepared:
+                self._waiter.sleep_until(next_round_time)
+                self._prepare_round()
+                is_prepared = True
+            # Otherwise `_finish_interval` has paced the loop.
+            elif self._run_round() is RoundOutcome.REJECTED or self._monitor.is_isolated:
+                next_round_time = now + self.settings.min_update_interval_rounds * self._monitor.status.round_period_s
+        return end_reason
+
+    def finish_job(self, end_reason: JobEndReason, schedule: WakeSchedule | None) -> JobResult[Any]:
+        if end_reason in (JobEndReason.MAX_ROUND_COUNT, JobEndReason.NO_EXAMPLES) and not self._stop_event.is_set():
+            with self._tolerate_unavailable_peer():
+                self._load_published_estimate()
+        self._check_credentials()
+        is_published, status = self.suspend(self._stop_event.begin_suspend()), self._monitor.status
+        self._local_model.load_estimate(self.mixed_estimate.tensors, keep_progress=False)
+        if schedule and status.counters.get("exposed_uploads"):
+            logger.warning("this job's uploads were exposed; small_batch_policy=hold makes every step wait for a batch")
+        return JobResult(
+            end_reason=end_reason,
+            next_wake_time=_compute_wake_time(schedule, status.is_budget_spent * (status.budget_remaining_s or 0.0)),
+            model=self._adapter.get_model(),
+            estimate=self.mixed_estimate,
+            round_count=self._outcomes.total(),
+            accepted_round_count=self._outcomes[RoundOutcome.ACCEPTED],
+            rejected_round_count=self._outcomes[RoundOutcome.REJECTED],
+            counters=self.counters,
+            peer_counters=Counter(status.counters),
+            is_published=is_published,
+            user_state=self.user_state,
+        )
+
+    def _find_end_reason(self, max_round_count: int | None, *, is_prepared: bool) -> JobEndReason | None:
+        if self._outcomes[RoundOutcome.INTERRUPTED]:
+            return self._stop_event.get_reason() or JobEndReason.INTERRUPTED
+        if self._outcomes[RoundOutcome.NO_EXAMPLES]:
+            return JobEndReason.NO_EXAMPLES
+        if self._outcomes.total() == max_round_count:
+            return JobEndReason.MAX_ROUND_COUNT
+        if reason := self._stop_event.get_reason():
+            return reason
+        if self._monitor.confirm_budget_spent():
+            return JobEndReason.BUDGET_SPENT
+        return JobEndReason.BLOCKED if is_prepared and self._monitor.must_wait_for_budget else None
+
+    def _create_context(self) -> RoundContext:
+        return RoundContext(
+            self._outcomes.total(),
+            self.swarm_round_index,
+            self.generation,
+            self.app_settings,
+            copy.deepcopy(self.user_state),
+            self.record_metric,
+            self._stop_event.is_set,
+        )
+
+    def _run_round(self) -> RoundOutcome:
+        context = self._create_context()
+        outcome, example_count = self._runner.run_round(context)
+        self._check_process()
+        self._outcomes[outcome] += 1
+        if outcome is RoundOutcome.ACCEPTED:
+            self.user_state = context.user_state
+            self._save_round(example_count)
+        elif outcome is RoundOutcome.REJECTED:
+            # A position in the data must advance, or the next round would repeat the harmful examples.
+            self.user_state = context.user_state
+            self._prepare_round()
+        return outcome
+
+    def _save_round(self, example_count: float) -> None:
+        self.weight = example_count
+        self.step_count += 1
+        # `run_rounds` paces an isolated peer, so it must not sum several rounds into one update.
+        self._next_isolated_save_time = 0.0
+        self._finish_interval()
+
+    def _prepare_round(self) -> None:
+        """Load the estimate for a round that does not directly follow an update."""
+        if not self.is_interrupted:
+            self._load_latest_estimate()
+            if self._monitor.must_wait_for_budget:
+                self._wait_for_budget()
+            self._start_interval()
+
+    def _save_last_progress(self, timeout_s: float) -> None:
+        """Save only what accepted rounds have left unsaved. A step of zero would dilute the other peers' steps."""
+        with contextlib.suppress(BudgetError):
+            self._saver.refresh_state()
+        if self._saver.has_unsaved_step or self._local_model.measure_progress():
+            super()._save_last_progress(timeout_s)
+            self._monitor.refresh_state()
+
+
+def _compute_wake_time(schedule: WakeSchedule | None, min_delay_s: float = 0.0) -> float:
+    wall_time = time.time() + min_delay_s
+    return schedule.compute_wake_time(wall_time) if schedule else wall_time
+
+
+def _check_max_round_count(max_round_count: int | None) -> None:
+    check_type("max_round_count", max_round_count, int, is_optional=True)
+    if max_round_count is not None and max_round_count < 0:
+        raise InvalidInputError(f"max_round_count must not be negative, got {max_round_count}")
+
+
+def _convert_settings(settings: TrainerSettings | None) -> TrainerSettings:
+    check_type("settings", settings, TrainerSettings, is_optional=True)
+    if settings and settings.steps_per_update not in (1, TrainerSettings().steps_per_update):
+        raise InvalidInputError(
+            f"steps_per_update={settings.steps_per_update} does not apply to a job: each train_round is one update"
+        )
+    return replace(settings or TrainerSettings(), steps_per_update=1)

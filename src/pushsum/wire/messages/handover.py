@@ -1,0 +1,35 @@
+"""The calls that pass accounts or entries to another peer."""
+
+from dataclasses import dataclass
+
+from pushsum.accounts.author_log import Entry
+from pushsum.accounts.sums import Identifier
+from pushsum.base.constraints import StripeIndex
+
+
+@dataclass(frozen=True, slots=True)
+class OwnershipRequest:
+    """Asks whether the receiver will take the sender's accounts."""
+
+    stripe_index: StripeIndex
+
+
+@dataclass(frozen=True, slots=True)
+class SuccessorRequest:
+    """A leaver's entries by stripe index, whose `data` are the payloads, and its join with the mark of departure."""
+
+    entries: tuple[tuple[StripeIndex, Entry], ...]
+    joins: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class RemainderCopy:
+    """Asks the receiver to save the payload, which is what rounding has left of the sender's block."""
+
+    stripe_index: StripeIndex
+    block_id: Identifier
+
+
+@dataclass(frozen=True, slots=True)
+class Confirmation:
+    """A reply that has only its payloads, if any."""

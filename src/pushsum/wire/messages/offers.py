@@ -1,0 +1,74 @@
+"""Offers, which travel one way from authors to the owner of a stripe."""
+
+from dataclasses import dataclass, field
+from typing import Annotated
+
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.sums import Heights, Lane, WeightUnits
+from pushsum.base.constraints import MaxLength, Range, StripeIndex
+from pushsum.base.contacts import Contact
+from pushsum.base.weights import MAX_JOINED_WEIGHT
+from pushsum.errors import ProtocolError
+from pushsum.wire.messages.collections import Capability, Count, UploadKind
+from pushsum.wire.messages.metrics import OfferedWindow
+
+MAX_OFFER_COUNT = 256
+MAX_OFFER_HOP_COUNT = 64
+
+
+@dataclass(frozen=True, slots=True)
+class EntryOffer:
+    """An author has entries that its replica does not count. With an empty manifest, it is only training."""
+
+    stripe_index: StripeIndex
+    author: Contact
+    manifest: Manifest
+    kind: UploadKind
+    capability: Capability
+    # Batches are runs of authors in this random order. It seldom changes, so that they reuse their connections.
+    position: Count
+    has_update: bool
+    is_slow: bool
+    step_weight: Annotated[float, Range(0, MAX_JOINED_WEIGHT)] = 0.0
+    # The author's weight, or its replica's divisor if that is less. A smaller divisor would magnify its updates.
+    divisor_units: WeightUnits = 0
+    metrics: OfferedWindow | None = None
+    # For steps, the accounts that give the author's model, or None if a branch does.
+    base_heights: Heights | None = field(default_factory=dict)
+    # Whether its step can fill a batch of slow trainers without delaying its next one.
+    may_lend: bool = False
+    # From `step_compression.encode_levels`. Empty unless its steps may be compressed.
+    step_levels: bytes = b""
+
+    def check_invariants(self) -> None:
+        if (self.kind.lane is Lane.METRIC) != (self.metrics is not None):
+            raise ProtocolError("EntryOffer.metrics must be set for the lane METRIC, and only for that")
+
+
+@dataclass(frozen=True, slots=True)
+class Offerer:
+    """The fields that all offers of one peer have in common. It is not a message."""
+
+    author: Contact
+    capability: Capability
+    position: int
+    is_slow: bool
+
+    @property
+    def is_stopping(self) -> bool:
+        return self.capability is Capability.UNAVAILABLE
+
+    def create_offer(
+        self, stripe_index: int, manifest: Manifest, kind: UploadKind, *, has_update: bool, step_weight: float = 0.0
+    ) -> EntryOffer:
+        author, capability, position = self.author, self.capability, self.position
+        return EntryOffer(
+            stripe_index, author, manifest, kind, capability, position, has_update, self.is_slow, step_weight
+        )
+
+
+@dataclass(frozen=True, slots=True)
+class OfferList:
+    """Offers on their way to the owners, each with the number of peers that have forwarded it."""
+
+    offers: Annotated[tuple[tuple[EntryOffer, Count], ...], MaxLength(MAX_OFFER_COUNT)]

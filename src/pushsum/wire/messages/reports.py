@@ -1,0 +1,93 @@
+"""One-way messages between neighbors: heights, heartbeats and joins."""
+
+from dataclasses import dataclass
+from typing import Annotated
+
+from pushsum.accounts.layout import MAX_STRIPE_COUNT
+from pushsum.accounts.sums import Height, Identifier
+from pushsum.accounts.version import Version
+from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime
+from pushsum.base.contacts import Contact
+from pushsum.wire.messages.collections import MAX_EPOCH_COUNT, Capability
+from pushsum.wire.messages.pairs import Epoch
+
+Duration = Annotated[float, Range(0, 1e12)]
+
+
+@dataclass(frozen=True, slots=True)
+class Heartbeat:
+    """An owner's statement, once a round, that it takes offers for its account."""
+
+    account_id: Identifier
+    height: Height
+    swarm_time: SwarmTime
+    owner: Contact
+    # Only with `mixing="pairs"`.
+    epochs: Annotated[tuple[Epoch, ...], MaxLength(MAX_EPOCH_COUNT)] = ()
+
+    @property
+    def version(self) -> tuple[int, float]:
+        return self.height, self.swarm_time
+
+
+@dataclass(frozen=True, slots=True)
+class ReplicaReport:
+    stripe_index: StripeIndex
+    # What the sender has synced to its disk.
+    version: Version
+    heartbeat: Heartbeat | None
+    heartbeat_age_s: Duration
+    # False if `version` would make the receiver current with too little, as during the sender's first download.
+    is_synced: bool = True
+
+
+@dataclass(frozen=True, slots=True)
+class Profile:
+    capability: Capability
+    # Whether it has so many neighbors that peers should choose other partners.
+    is_full: bool
+    owned_stripe_count: Annotated[int, Range(0, MAX_STRIPE_COUNT)]
+    # Whether it is stale, and has yet to reach another member. See `roster/isolation.py`.
+    is_searching: bool = False
+    # See `replication/witnesses.py`.
+    is_confirmed: bool = True
+    # Whether a round that it owned has recently taken too long, so that others should own the stripes.
+    has_stalled: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class NeighborReport:
+    swarm_time: SwarmTime
+    # Whether the sender has chosen the receiver as a partner, and so expects its reports.
+    is_partner: bool
+    profile: Profile
+    uptime_s: Duration
+    joins_digest: int
+    # Only the stripes that have changed, except in a periodic report.
+    stripes: Annotated[tuple[ReplicaReport, ...], MaxLength(MAX_STRIPE_COUNT)]
+    # A random reachable neighbor of the sender.
+    sample: Contact | None
+    # Random neighbors of the sender behind NAT, for a receiver that has yet to punch to any peer.
+    punch_candidates: Annotated[tuple[Contact, ...], MaxLength(2)] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class Renewal:
+    """A report in which only times have changed (`roster/renewals.py`). An empty one asks for a complete report."""
+
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class JoinList:
+    data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class JoinsRequest:
+    """Asks for the joins in each bucket whose digest differs. They are the payload of a `Confirmation`."""
+
+    # Empty to ask for none.
+    bucket_digests: tuple[int, ...]
+    # Joins that the receiver syncs before it replies.
+    data: bytes = b""

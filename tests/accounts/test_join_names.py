@@ -1,0 +1,33 @@
+import itertools
+from dataclasses import replace
+from functools import reduce
+
+import pytest
+
+from pushsum.accounts.joins import Join, decode_joins, encode_joins
+from pushsum.errors import ProtocolError
+
+
+def test_named_and_unnamed_joins_survive_encoding():
+    joins = {1: Join(5).rename("a"), 2**63 - 1: Join(7, 3, 2, 0.5), 3: Join(9).rename("b").rename("c" * 64)}
+    assert decode_joins(encode_joins(joins)) == joins
+
+
+def test_20000_joins_with_the_longest_names_are_under_5_mb():
+    assert len(encode_joins({index: Join(1).rename(f"{index:064}") for index in range(20_000)})) == 2_140_000
+
+
+def test_a_truncated_row_or_an_unprintable_name_is_refused():
+    data = encode_joins({1: Join(5).rename("phone")})
+    for invalid_data in (*(data[:size] for size in range(1, len(data))), data[:-1] + b"\x1b", data[:-1] + b"\xff"):
+        with pytest.raises(ProtocolError):
+            decode_joins(invalid_data)
+
+
+def test_merging_in_any_order_keeps_the_newest_version_and_the_newest_name():
+    first = Join(5)
+    copies = first, first.rename("old"), first.rename("old").rename("new"), replace(first, version=2, step_weight=3.0)
+    for order in itertools.permutations(copies):
+        merged = reduce(Join.merge, order)
+        assert merged == Join(5, 2, 0, 3.0, "new", 2)
+        assert all(merged.merge(each) is merged for each in copies)

@@ -1,0 +1,148 @@
+"""The values of a peer that stops cleanly count, exactly once."""
+
+import dataclasses
+
+import pytest
+
+from pushsum.base.phases import Throttle
+from tests.metrics.support import (
+    create_fleet,
+    find_collector,
+    read_windows,
+    record_losses,
+    record_metric,
+    run_until_round,
+    stop_peers,
+)
+from tests.protocol.support import get_node, sum_counter, wait_until
+
+METHODS = ["close", "suspend", "leave", "throttle"]
+
+
+def read_loss(swarm, name, end_round):
+    return pytest.approx(dataclasses.astuple(read_windows(swarm, name)[end_round].metrics["loss"]), rel=1e-12)
+
+
+def make_dormant(swarm, name):
+    swarm.devices[name].set_throttle(Throttle.HAND_OVER)
+    wait_until(swarm, lambda: swarm.devices[name].get_status().phase == "dormant")
+
+
+@pytest.mark.parametrize("method", METHODS)
+def test_a_peer_that_stops_hands_over_its_open_window(method):
+    swarm = create_fleet("abcd")
+    expected_mean = record_losses(swarm, "abcd")
+    record_metric(swarm, "d", "only on d", 7, 1)
+    stop_peers(swarm, "d", method)
+    run_until_round(swarm, 18.1)
+    window = read_windows(swarm, "a")[6]
+    assert window.peer_count == 3
+    assert {name: value.mean for name, value in window.metrics.items()} == {"loss": expected_mean, "only on d": 7}
+
+
+@pytest.mark.parametrize("is_collector", [False, True])
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("stop_round", [6.001, 6.5, 7.005, 7.012, 7.5, 11.9])
+def test_a_peer_that_stops_after_a_window_counts_in_it(method, stop_round, is_collector):
+    swarm = create_fleet("abcdef")
+    expected_mean = record_losses(swarm, "abcdef")
+    run_until_round(swarm, stop_round)
+    names = sorted(swarm.devices, key=lambda name: (name == find_collector(swarm)) == is_collector)
+    stop_peers(swarm, names[5:], method)
+    run_until_round(swarm, 24.1)
+    assert read_loss(swarm, names[0], 6) == (expected_mean, 21)
+    assert read_windows(swarm, names[0])[6].peer_count == 6
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+@pytest.mark.parametrize("method", METHODS)
+@pytest.mark.parametrize("has_collector", [False, True])
+def test_peers_that_stop_together_keep_all_recorded_values(mixing, method, has_collector):
+    swarm = create_fleet("abcdefghi", mixing=mixing)
+    names = sorted(swarm.devices, key=lambda name: (name == find_collector(swarm)) == has_collector)
+    for name in names:
+        record_metric(swarm, name, "loss", 11 if name in names[3:] else 1, 100)
+    stop_peers(swarm, names[3:], method)
+    run_until_round(swarm, 18.1)
+    assert read_loss(swarm, names[0], 6) == (69 / 9, 900)
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+def test_a_retried_metric_counts_once(mixing):
+    swarm = create_fleet("ab", mixing=mixing)
+    for _ in range(2):
+        swarm.devices["a"].call(lambda core, now: core.record_metric("loss", 1, 100, "step-1"))
+    run_until_round(swarm, 18.1)
+    assert read_loss(swarm, "a", 6) == (1, 100)
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+@pytest.mark.parametrize("is_reopened", [False, True])
+@pytest.mark.parametrize("method", ["suspend", "leave", "resume"])
+def test_a_dormant_peer_hands_over_the_values_that_it_has_recorded_since(mixing, method, is_reopened):
+    """L152."""
+    swarm = create_fleet("abc", mixing=mixing)
+    make_dormant(swarm, "c")
+    if is_reopened:
+        swarm.devices["c"].close()
+        run_until_round(swarm, 20)
+        swarm.devices["c"].start()
+        swarm.devices["c"].set_throttle(Throttle.DISCONNECT)
+    run_until_round(swarm, 31)
+    assert swarm.devices["c"].get_status().phase == "dormant"
+    record_metric(swarm, "c", "loss", 1, 100)
+    if method == "resume":
+        swarm.devices["c"].set_throttle(Throttle.NONE)
+    else:
+        stop_peers(swarm, "c", method)
+    run_until_round(swarm, 48.1)
+    assert read_loss(swarm, "a", 36) == (1, 100)
+
+
+def test_metrics_do_not_make_a_short_suspend_of_a_dormant_peer_wait():
+    def suspend_peer(core, now):
+        core.begin_handover(now, is_permanent=False, timeout_s=1)
+        return core.phase
+
+    swarm = create_fleet("abc")
+    make_dormant(swarm, "c")
+    record_metric(swarm, "c", "loss", 1, 100)
+    assert swarm.devices["c"].call(suspend_peer) == "suspended"
+
+
+@pytest.mark.parametrize(("timeout_s", "max_wait_s"), [(0.5, 0.3), (60, 2.1)])
+def test_metrics_that_nobody_takes_do_not_make_a_suspend_fail(timeout_s, max_wait_s):
+    swarm = create_fleet("abcde", stripe_count=1)
+    run_until_round(swarm, 9)
+    device = swarm.devices[min(swarm.devices.keys() - {find_collector(swarm)})]
+    record_metric(swarm, device.name, "loss", 1, 100)
+    swarm.network.intercept = lambda *_: None
+    device.hand_over(timeout_s, is_permanent=False)
+    swarm.scheduler.run_for(max_wait_s)
+    assert device.node is None
+
+
+def test_a_silent_neighbor_does_not_keep_a_closing_peer_from_its_cover():
+    swarm = create_fleet("abcdef")
+    run_until_round(swarm, 7)
+    expected_mean = record_losses(swarm, "abcdef")
+    swarm.devices["b"].pause()
+    counters = get_node(swarm, "a").counters
+    stop_peers(swarm, "a", "close")
+    swarm.devices["b"].resume()
+    run_until_round(swarm, 24.1)
+    assert read_loss(swarm, "c", 12) == (expected_mean, 21)
+    assert counters["unmasked_metric_shares"] == 0
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_the_last_running_peer_finishes_the_window_of_peers_that_become_dormant_together(seed):
+    names = [f"p{index}" for index in range(13)]
+    swarm = create_fleet(names, seed=seed, stripe_count=1)
+    run_until_round(swarm, 7)
+    expected_mean = record_losses(swarm, names[1:])
+    stop_peers(swarm, names[1:], "throttle")
+    run_until_round(swarm, 19)
+    assert read_loss(swarm, "p0", 12) == (expected_mean, 78)
+    # The last two to take their turn have too few peers left for a batch.
+    assert 2 <= sum_counter(swarm, "unmasked_metric_shares") <= 6

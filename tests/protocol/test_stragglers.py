@@ -1,0 +1,61 @@
+"""In a large swarm, a collection of steps does not wait for the timeout of a silent member."""
+
+import pytest
+
+from pushsum.aggregation import stragglers
+from tests.protocol.support import create_swarm, submit_update, sum_counter
+
+
+@pytest.fixture
+def swarm(monkeypatch):
+    monkeypatch.setattr(stragglers, "_MIN_MEMBER_COUNT", 1)
+    return create_swarm("abcdefghij", stripe_count=1, marker_count=32)
+
+
+def are_published(swarm, names):
+    return all(swarm.devices[each].node.core.node.engine.is_update_published(1) for each in names)
+
+
+def count_dropped(swarm):
+    return sum(each.get_status().counters.get("stragglers_dropped", 0) for each in swarm.list_running())
+
+
+def test_a_batch_goes_on_without_a_member_that_vanished_after_its_offer(swarm):
+    swarm.run_rounds(2)
+    receipts = {name: submit_update(swarm, name, 1.0, as_step=True) for name in swarm.devices}
+    swarm.run_rounds(0.1)
+    name = next(each.name for each in swarm.list_running() if not each.node.core.node.engine.owned_stripe_count)
+    swarm.devices[name].stop(is_power_lost=True)
+    del receipts[name]
+    # The offers pause for 0.25 rounds, and a timeout takes 0.8 more.
+    assert swarm.run_rounds(0.8, lambda: are_published(swarm, receipts))
+    assert count_dropped(swarm) == 1
+
+
+def test_a_member_that_answers_pings_may_take_long(swarm):
+    name = next(each.name for each in swarm.list_running() if not each.node.core.node.engine.owned_stripe_count)
+    held = []
+
+    def drop_first_reply(sender, receiver, message):
+        if sender == name and type(message).__name__ == "CallReply" and not held:
+            held.append(message)
+            return None
+        return message
+
+    swarm.run_rounds(2)
+    swarm.network.intercept = drop_first_reply
+    receipts = {name: submit_update(swarm, name, 1.0, as_step=True) for name in swarm.devices}
+    assert swarm.run_rounds(4, lambda: are_published(swarm, receipts))
+    assert held and count_dropped(swarm) == 0
+
+
+def test_a_batch_of_plain_updates_waits_for_a_member_that_is_busy(swarm):
+    swarm.run_rounds(2)
+    receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
+    swarm.run_rounds(0.1)
+    device = next(each for each in swarm.list_running() if not each.node.core.node.engine.owned_stripe_count)
+    device.pause()
+    swarm.run_rounds(0.7)
+    device.resume()
+    assert swarm.run_rounds(1, lambda: are_published(swarm, receipts))
+    assert count_dropped(swarm) == sum_counter(swarm, "exposed_uploads") == 0
