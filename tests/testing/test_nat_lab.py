@@ -14,6 +14,7 @@ from pushsum.testing.benchmark.config import BenchmarkConfig
 from pushsum.testing.benchmark.runner import run_benchmark
 from pushsum.testing.nat_lab.lab import NatLab
 from pushsum.testing.nat_lab.presets import KINDS, PRESETS, list_kinds
+from tests.testing.measure_seeds_behind_nat import start_seed
 from tests.testing.nat_endpoint import RemoteEndpoint
 
 RELAY_CONNECTION_ID = 1
@@ -150,13 +151,37 @@ def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(open_cl
 
 
 def test_a_swarm_recovers_from_router_faults_and_the_loss_of_a_relay(open_cluster):
-    lab, cluster = open_cluster(["public", "public", "home", "double", "symmetric"])
-    submit_and_wait(cluster, 5, 2)
-    wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
-    lab.expire_mappings(2)
-    lab.change_address(3)
-    lab.change_address(4)
-    submit_and_wait(cluster, 5, 3)
-    wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
+    # The symmetric peer's third partner is relayed, and it chooses only peers that have punched. Two on one LAN can
+    # always retry a punch, whereas a router blocks it for 120 s after one whose two ends did not overlap in time.
+    lab, cluster = open_cluster(["public", "public", "shared", "shared", "home", "double", "symmetric"])
+    submit_and_wait(cluster, 7, 2)
+    wait_until(lambda: cluster.get_client(6).get_status().relayed_connection_count)
+    lab.expire_mappings(4)
+    lab.change_address(5)
+    lab.change_address(6)
+    submit_and_wait(cluster, 7, 3)
+    wait_until(lambda: cluster.get_client(6).get_status().relayed_connection_count)
     cluster.destroy_peer(max((0, 1), key=lambda index: cluster.get_client(index).get_status().relay_count))
-    submit_and_wait(cluster, 5, 4)
+    submit_and_wait(cluster, 7, 4)
+
+
+def test_a_swarm_recovers_from_the_loss_of_its_only_relay(require_lab, swarm_factory, tmp_path):
+    """No member is public, so the symmetric peer's updates can pass only through the seed that is running."""
+    swarm = swarm_factory(round_period_s=0.5)
+    swarm.enroll_device("seed")
+    with contextlib.ExitStack() as stack:
+        lab = stack.enter_context(NatLab(["public", "public", "home", "double", "symmetric"]))
+        seeds = [f"{lab.get_public_host(index)}:7400" for index in range(2)]
+        first_seed = start_seed(stack, lab, swarm.directory, 0)
+        cluster = stack.enter_context(Cluster(tmp_path, swarm_directory=swarm.directory, network=lab, seeds=seeds))
+        for index in range(2, 5):
+            cluster.start_peer(index, model={"w": np.ones(PARAMETER_COUNT)})
+        submit_and_wait(cluster, 3, 2)
+        wait_until(lambda: cluster.get_client(4).get_status().relayed_connection_count)
+        lab.expire_mappings(2)
+        lab.change_address(3)
+        lab.change_address(4)
+        submit_and_wait(cluster, 3, 3)
+        first_seed.kill()
+        start_seed(stack, lab, swarm.directory, 1)
+        submit_and_wait(cluster, 3, 4)
