@@ -1,12 +1,12 @@
 # Journal
 
 One entry for each key design decision: the problem, the options tried with their numbers, the wrong guesses, and the
-choice. Entries describe the commits that they name. The current figures are in [the docs](../docs/performance.md).
+choice. Entries describe the commits that they name. The commits that built labelled shares were squashed, so entries on that work name none. The current figures are in [the docs](../docs/performance.md).
 
 [`bugs/`](bugs) has one entry for each bug, fixed or open. In an id, L is lost data, W a wrong answer, H a hang or crash, P a
 privacy or security hole, and N a bug that was found during a redesign that was dropped.
 
-[Labelled shares](labelled-shares.md) are today's protocol. They replaced [persistent groups](persistent-groups.md), the protocol of 0.2 to 0.4, whose last commit is b815768.
+[Labelled shares](labelled-shares.md) are today's protocol. They replaced [persistent groups](persistent-groups.md), the protocol of 0.2 to 0.4, whose last commit is 1d0bd08.
 Those had replaced the protocol of 0.1. An entry marked *replaced* describes a design that is gone. One marked *partly replaced* was written for such a design,
 and some of its decisions still hold. Links from older entries into the docs may name sections that have since changed.
 

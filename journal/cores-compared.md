@@ -1,6 +1,6 @@
 # The two cores on real processes
 
-"Old" is the core of 0.4 at acf2061, with its own oracle. "New" is labelled shares, at the commits named. Everything ran on one
+"Old" is the core of 0.4, with its own oracle. "New" is labelled shares, at several stages of its development, whose commits were squashed. Everything ran on one
 machine with 32 cores that **was shared with other work**: its load average was 16 to 140, and up to 620 with 1,000 processes.
 Bytes and correctness are therefore more reliable than rounds, CPU and latency. Each row is one run unless it gives a range.
 
@@ -8,19 +8,19 @@ Bytes and correctness are therefore more reliable than rounds, CPU and latency. 
 
 | Workload | Old | New |
 |---|---|---|
-| Three nights of 36 phones with suspends, kills and uninstalls, 1.5 s rounds, seed 7741: marked updates off by over 1% | 353 of 428 | 0 of 448 (fb5b2e1), 0 of 451 (39306c4) |
+| Three nights of 36 phones with suspends, kills and uninstalls, 1.5 s rounds, seed 7741: marked updates off by over 1% | 353 of 428 | 0 of 448, and at another stage 0 of 451 |
 | The same: largest coefficient | 4.8 | 1.001 |
 | The same: rounds that a fast phone waits for its update, median and maximum | 1.5; 9% time out at 15 | 0.65; 3.6 and 6.0 |
-| Uninstalls while other peers are killed: an update's coefficient | 0.833 | 1.000 (fb5b2e1) |
-| Phones return at dusk: longest wait, rounds | 26.6 | 1.1 (fb5b2e1) |
-| A join with 5M parameters at 2 Mbit/s | Fails twice | 37 s (968ce71) |
+| Uninstalls while other peers are killed: an update's coefficient | 0.833 | 1.000 |
+| Phones return at dusk: longest wait, rounds | 26.6 | 1.1 |
+| A join with 5M parameters at 2 Mbit/s | Fails twice | 37 s |
 
 The last three use scripts that are not in this repository, as does the first.
 
 ## Bytes to 1e-3
 
 `pushsum bench --peers 32 --parameters 5000000 --round-period 10 --warmup-rounds 4`, seeds 0 to 2, on phone links. The new core was at
-488d531 for seed 0, and f111b2d for the others. The two cores did not alternate here.
+one commit for seed 0, and at another for the others. The two cores did not alternate here.
 
 | For one peer | Old | New |
 |---|---|---|
@@ -34,12 +34,12 @@ The last three use scripts that are not in this repository, as does the first.
 
 | Alternating runs, seeds 0 to 2 | Old | New |
 |---|---|---|
-| The same with `--link unlimited --round-period 5` (4194f8d): mean MB | 19.9, 22.7, 20.5 | 19.9, 19.2, 17.3 |
+| The same with `--link unlimited --round-period 5`: mean MB | 19.9, 22.7, 20.5 | 19.9, 19.2, 17.3 |
 | Its busiest peer's MB | **20 to 25** | 39 to 43 |
 | Its rounds, and CPU in s | **2.5 to 4.2, 1.1 to 1.8** | 3.2 to 5.2, 1.9 to 2.2 |
-| `pushsum bench` with its defaults (39306c4): mean kB, and rounds | 443 to 530, 7.4 to 9.8 | 392 to 409, 4.9 to 7.2 |
+| `pushsum bench` with its defaults: mean kB, and rounds | 443 to 530, 7.4 to 9.8 | 392 to 409, 4.9 to 7.2 |
 
-`benchmarks/local_api.py`, one run each (39306c4): on a peer with no partner, `submit_update` with 5M parameters takes **1,070 ms on the new
+`benchmarks/local_api.py`, one run each: on a peer with no partner, `submit_update` with 5M parameters takes **1,070 ms on the new
 core and 107 ms on the old**. With 10,000 parameters it takes 11 and 4 ms. The cause was not traced.
 
 ## Kills and a partition at scale
@@ -51,8 +51,8 @@ have a tenth of its counts and a fifth of its times. All four kept every promise
 |---|---|---|---|---|---|
 | Old, 100 | 3.2e-4 | 6.3 | 1.63 | 7.0 | 6.3 |
 | New, 100 | 2.7e-4 | 1.3 | 0.79 | 3.3 | 2.8 |
-| New, 1,000 (ae1028a) | 2.3e-4 | 3.3 | 1.38 | 8.3 | 8.1 |
-| New, 1,000 (c454f2b) | 2.4e-4 | 1.6 | 1.40 | 16.1 | 7.9 |
+| New, 1,000 | 2.3e-4 | 3.3 | 1.38 | 8.3 | 8.1 |
+| New, 1,000, at a later commit | 2.4e-4 | 1.6 | 1.40 | 16.1 | 7.9 |
 
 ## What real processes found
 

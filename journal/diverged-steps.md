@@ -26,6 +26,17 @@ a step above 10 times the model. "Late" faults start in round 10.
 
 Without a fault, the perplexities are 102.1 and 50.2.
 
+The chosen rule on three models (`--task`), with the perplexity without any limit in parentheses. No step of a healthy peer was dropped, with a
+warm-up (`--warm-up-factor 0.01`) or without.
+
+| Flags | `gemline`, 5M, SGD | `lstm`, 165k, AdamW | `small`, 50k, SGD |
+|---|---|---|---|
+| None | 102.1 (102.1) | 50.2 (50.2) | 53.4 (53.4) |
+| `--rate-factor 100` | 109.9 (1e46) | 50.4 (2e4) | 55.0 (1e25) |
+| `--rate-factor 100 --first-faulty-round 10` | 104.9 (1e33) | 50.9 (3e7) | 54.4 (5e21) |
+| `--rate-factor 10` | 115.1 (1,256) | 68.0 (68.0) | 65.0 (307) |
+| `--rate-factor 10 --first-faulty-round 10` | 114.4 (651) | 58.0 (71.1) | 62.6 (212) |
+
 ## Wrong guesses
 
 - **That a fixed ratio is enough.** A peer that is faulty from its first step has no history, and its steps passed once the

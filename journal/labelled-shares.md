@@ -13,7 +13,7 @@ An author keeps each update until it is final, and sends only copies. Every sum 
 each stripe settles sums into an account that all peers replicate. A retry whose first attempt may have counted goes into a
 tentative sum. Safety then depends on no timeout. [Both cores compared](cores-compared.md) has the measurements.
 
-The last commit with the old core is b815768, and its last release is 1d0bd08.
+The last commit with the old core is 1d0bd08.
 
 ## Options that lost
 

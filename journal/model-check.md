@@ -1,7 +1,7 @@
 # Model check of upload, gossip and publish
 
 The group rules had been simulated by rounds, not by messages. `tests/model/` searches every order of messages within
-small bounds. The **baseline** is the protocol of 4cb6cd3. The model is a transcription of that code and does not run it.
+small bounds. The **baseline** is the group protocol as it was when the model was written. The model is a transcription of that code and does not run it.
 
 Conservation, exactly-once, bounded loss and convergence held in every search. **Same model did not.** Ten local rules
 lower the worst factor found from 474 to 2.00. Only a rule that blocks on unreachable peers lowered it to 1. Every

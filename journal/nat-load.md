@@ -73,3 +73,15 @@ its groups had not formed when the updates began, after 714 kB
 of traffic a peer, and ownership kept moving for the following 14 rounds, on a saturated machine. The next run converged in 7.4 rounds.
 It had nine rounds of warm-up instead of five, and coordinators that send only the changes of a configuration; which of
 the two mattered was not measured. Updates that start during formation on a saturated machine remain a weak case.
+
+## The runs of release 0.2
+
+The rule for the number of public peers comes from these runs of `pushsum bench --peers 1000 --parameters 1000000 --set upload_mode=plain` in the NAT lab.
+The CPU was often saturated, which adds rounds and so bytes. They have not been repeated with labelled shares.
+
+| `--round-period`, `--warmup-rounds` | Other flags | MB sent to 1e-3 | Rounds | Busiest peer's bytes over the median |
+|---|---|---|---|---|
+| 15, 6 | None: all peers are public. | 2.79 | 4.7 | 1.6 |
+| 20, 9 | `--nat mix --punch-failure-fraction 0.3` | 3.90 | 7.4 | 2.9 |
+| 20, 6 | `--nat few-public` | 8.59 | 29.9 | 13 |
+| 10, 8 | `--nat unpunchable` | 3.49 | 28.1 | 66 |

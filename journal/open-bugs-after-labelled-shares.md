@@ -1,9 +1,9 @@
 # The open bugs of 0.4 after labelled shares
 
 Release 0.4 had 64 open ids. [Labelled shares](labelled-shares.md) leave 22 of them open and 7 partly closed. 32 are closed, and 3 are
-obsolete because they needed peers of release 0.3. The README's [known issues](../README.md#known-issues) also list the bugs that are new.
+obsolete because they needed peers of release 0.3. The README's [known issues](../README.md#known-issues) and the [known delays](../docs/guarantees.md#known-delays) also list the bugs that are new.
 
-A language model that had not written the tests compared each one below with its bug's entry, and ran it at 65b93c1. All their cases passed, and
+A language model that had not written the tests compared each one below with its bug's entry, and ran it on the new core. All their cases passed, and
 none is an expected failure. Where a bug needed a removed mechanism, such as a rebase or a second group, its test injects the nearest faults that
 still exist. Paths are under `tests/`.
 

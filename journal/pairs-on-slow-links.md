@@ -28,7 +28,7 @@ A seed takes about 10 s of CPU, and one in ten over 30 s. No run broke a safety 
 | 1006, 1030, 5002 | One relay, or only slow links, carry all exchanges. | None that stayed; see below. 1006 and 5002 still fail. |
 | 1050 | A leave timed out. I did not trace it, or run it again. | A stopping author's entries go to the owner in a tree. |
 
-**Tried and removed: trees on slow links** (last in e1071b6e). An owner dropped an epoch that gained less than a bit in 2 or 3 rounds, and
+**Tried and removed: trees on slow links.** The code is not in the history. An owner dropped an epoch that gained less than a bit in 2 or 3 rounds, and
 used the default's tree for 60 rounds. Seeds 35, 1006 and 1030 then passed. But an owner cannot tell slow links from a loaded machine:
 200 real processes converged in 34 rounds with 33 bytes a parameter, a third of what halving needs, and 20 processes dropped 4 of their 6
 epochs. A baseline that silently becomes the default is none. It also missed 3 of 9 runs with 12M to 15M parameters, at least one because its epochs

@@ -16,7 +16,7 @@ connections. Views held only public peers, so phones without one could not find 
 | Without any seed? | The request follows the connections on which the target was last named, which is the path of its offer or heartbeat. The ends then punch | The earlier blind search of 12 peers ended in a chain of relays, and cannot find one peer among thousands |
 | Who founds, if every phone adopts? | Any adopter whose seeds all say that no peer has ever joined, after 4 rounds of their uptime. A seed saves that one bit | Never: default trainers would time out forever. "Nobody is online": a new phone at noon would add its untrained model |
 
-The rejected options were judged by reading the code, and not measured. The figures are in [deployment](../docs/deployment.md#how-many-seeds-to-run).
+The rejected options were judged by reading the code, and not measured. The figures are in [performance](../docs/performance.md#seeds).
 
 ## What limits a seed
 

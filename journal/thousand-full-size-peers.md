@@ -8,8 +8,8 @@ It ran the first peer.
 
 | Run | Commit, and seeds | MB a peer | Rounds | Result |
 |---|---|---|---|---|
-| Reference, seed 1 | 2fb8b313, one address for all | 15.3 | 4.8 | Passed, with two blocks a stripe and 17 exposed uploads |
-| Reference, seed 2 | db2d9685, a tree of addresses | 11.1 | 3.8 | Passed |
+| Reference, seed 1 | The first, with one address for all | 15.3 | 4.8 | Passed, with two blocks a stripe and 17 exposed uploads |
+| Reference, seed 2 | A second, with a tree of addresses | 11.1 | 3.8 | Passed |
 | Reference, seed 3 | The same | 11.1 | 3.8 | Passed |
 | Reference, seed 1 | The same | 18.2 | 4.8 | **Failed** progress: 630 reports that a peer was not yet current when the updates began |
 | 10% slow, an update a minute, three power losses | The same | 132 until it stopped | | **Failed**: every disk filled up |

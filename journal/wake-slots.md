@@ -40,7 +40,7 @@ The network's reserve is two updates, and a burst 32, at the median cost of the 
 model. The disk keeps its constants, because one dense checkpoint that does not fit stops the peer.
 
 With dense updates of 5M parameters, a 44 MB budget now sends 37 MB instead of 24, and one of 200 MB sends 190 instead of 159 (`benchmarks/budget_fit.py`).
-[Budgets](../docs/budget.md#what-fits) has three nights of training. Perplexity rose in the third; no run with a lower learning rate or central FedAvg has checked why.
+[Performance](../docs/performance.md#nights-on-a-budget) has three nights of training. Perplexity rose in the third; no run with a lower learning rate or central FedAvg has checked why.
 
 ## Stopping
 

@@ -10,7 +10,7 @@ is lost is all that the owner received less all that it delivered, so no member 
 the owner must reverse the same round, or none.
 
 **Fix.** Neighbors keep their shares until the owner confirms a checkpoint. If it vanishes, its members vote on one checkpoint,
-add up all later shares, and compensate their parts of the total ([architecture](../../docs/architecture.md#recovering-a-lost-owners-sums)).
+add up all later shares, and compensate their parts of the total.
 [L60](L60-incomplete-recovery.md) has the cases that remain. In the first version, each neighbor compensated its own shares, which caused [W100](W100-compensation-absent.md) and
 [W101](W101-successor-reads-compensation.md).
 

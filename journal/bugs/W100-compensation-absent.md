@@ -10,7 +10,7 @@ restarted and then suspended, which keeps an earlier run's uploads on its disk, 
 
 **Fix.** The rule was replaced. A returning owner divides its sum among its former members by weight, but each member had taken back its own upload.
 The two cancelled only in the total over all members. Now the neighbors add up their shares under masks, and each member compensates the part
-that the owner owes it ([architecture](../../docs/architecture.md#recovering-a-lost-owners-sums)). The part and the refund meet on one disk, or
+that the owner owes it. The part and the refund meet on one disk, or
 both wait for it. That also ends [W101](W101-successor-reads-compensation.md) and [W102](W102-refund-precedes-sum.md).
 
 One case stays open: a member still compensates its own upload if no collector takes it. That needs a `close` or a handover during the batch, no member

@@ -1,6 +1,6 @@
 # W280: a step was added to a model from which nobody had trained
 
-**Found by.** The fault search (seed 22330 at 1ea9900), as one of six seeds that missed convergence. We had guessed that all six were slow links.
+**Found by.** The fault search (seed 22330, before the fix below), as one of six seeds that missed convergence. We had guessed that all six were slow links.
 
 **Symptom.** A seed was replaced with an empty disk and its own model, and owned a stripe at once. A phone's step reached it before the
 swarm's model did. The step then counted on top of the seed's model: a swarm at 1.0 with a step of 1 ended at 3.0 if it had trained, instead of 2.0.
