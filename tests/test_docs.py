@@ -76,6 +76,17 @@ def test_relative_links_resolve(page):
     assert [target for target in targets if not ((ROOT / page).parent / target).exists()] == []
 
 
+@pytest.mark.parametrize("page", sorted(PAGES))
+def test_links_to_sections_resolve(page):
+    def list_anchors(path):
+        headings = re.findall(r"^#+ (.*)", BLOCK_PATTERN.sub("", path.read_text("utf-8")), re.MULTILINE)
+        return [re.sub(r"[^\w -]", "", heading.lower()).replace(" ", "-") for heading in headings]
+
+    page_path = ROOT / page
+    links = re.findall(r"\]\((?!\w+:)([^)#\s]*)#([^)]+)", BLOCK_PATTERN.sub("", PAGES[page]))
+    assert [link for link in links if link[1] not in list_anchors(page_path.parent / (link[0] or page_path.name))] == []
+
+
 def test_every_setting_is_documented():
     assert [field.name for field in fields(SwarmSettings) if f"`{field.name}`" not in PAGES["docs/cli.md"]] == []
 
