@@ -165,6 +165,9 @@ class Checks(_Table):
     audit: bool = True
     # Whether to audit a small swarm during the run too, at a cost in its CPU time.
     running_audit: bool = True
+    # The time between the rows of `profiler`. It is off because each row costs its peer a status call; turn it on to
+    # see where the time goes (journal/where-the-time-goes.md).
+    profile_period_s: PositiveFloat | None = None
     # Limits by series name; see `limits`.
     max_values: dict[Series, NonNegativeFloat] = {}
     max_growth: dict[Series, NonNegativeFloat] = {}

@@ -28,6 +28,7 @@ from pushsum.testing.scenarios.context import RunContext
 from pushsum.testing.scenarios.definition import Scenario
 from pushsum.testing.scenarios.lazy_sampling import sample_lazily
 from pushsum.testing.scenarios.monitor import ProgressCallback, monitor_cluster
+from pushsum.testing.scenarios.profiler import PROFILE_FILE_NAME, profile_peers
 from pushsum.testing.scenarios.schedule import Event, assign_device_options, build_schedule
 from pushsum.testing.scenarios.session import InProcessSession, PeerSession
 from pushsum.testing.scenarios.training_load import TrainingSession, TrainingWorkload
@@ -108,7 +109,7 @@ def run_scenario(
             if abandon:
                 run.performer.abandon_run()
             else:
-                run.run_to_completion(events, on_progress)
+                run.run_to_completion(events, on_progress, output_directory / PROFILE_FILE_NAME)
     return summarize_history(history_path)
 
 
@@ -149,12 +150,17 @@ class _Run:
         # From the history of an interrupted run.
         self._ready_time_s = self._last_time_s = 0.0
 
-    def run_to_completion(self, events: Sequence[Event], on_progress: ProgressCallback | None) -> None:
+    def run_to_completion(
+        self, events: Sequence[Event], on_progress: ProgressCallback | None, profile_path: Path
+    ) -> None:
         context, sessions = self._context, self._sessions.values()
-        with ThreadPoolExecutor(len(sessions) + 2) as executor:
+        with ThreadPoolExecutor(len(sessions) + 3) as executor:
             try:
+                futures = []
+                if period_s := context.scenario.checks.profile_period_s:
+                    futures.append(executor.submit(profile_peers, context, sessions, profile_path, period_s))
                 self._start_peers(events)
-                futures = [executor.submit(session.run_client) for session in sessions]
+                futures += [executor.submit(session.run_client) for session in sessions]
                 futures.append(
                     executor.submit(monitor_cluster, context, sessions, self._machine.count == 1, on_progress)
                 )
