@@ -14,3 +14,8 @@ class Version:
 
     def __bool__(self) -> bool:
         return bool(self.heights or self.heads)
+
+    def has_reached(self, other: "Version") -> bool:
+        """Return whether this has each account and head of `other`, under the same id and at no lower height."""
+        pairs = (self.heights, other.heights), (self.heads, other.heads)
+        return all(own.get(key, 0) >= height for own, heights in pairs for key, height in heights.items())

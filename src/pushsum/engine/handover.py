@@ -2,7 +2,8 @@
 
 Both wait until the peer's updates count on another disk, and its accounts have another owner. A leaver then gives the
 entries that are not yet final to one successor. It first marks its own copies as in doubt for good, so that at most
-one of the two disks can make them final, even if the leave is interrupted.
+one of the two disks can make them final, even if the leave is interrupted. The successor must have the leaver's
+replica, whose other copies may have been destroyed.
 """
 
 import enum
@@ -12,6 +13,7 @@ from dataclasses import replace
 from pushsum.accounts.joins import Join, decode_joins, encode_joins
 from pushsum.accounts.records import EntryAdded, SlotsAdded
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID
+from pushsum.accounts.version import Version
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
@@ -42,6 +44,8 @@ class Handover:
         self._stripes = stripes
         self.goal = Goal.RUN
         self._succession: Call[CallBody] | None = None
+        # By stripe, what a successor must have. It does not follow later blocks, which could outrun a slow neighbor.
+        self._required_versions: list[Version] = []
         self._retry_at = self._drop_steps_at = -math.inf
         # By stripe index, the time until which an account that this peer has agreed to take may arrive.
         self._expected_until: dict[int, float] = {}
@@ -49,7 +53,7 @@ class Handover:
     def set_goal(self, goal: Goal) -> None:
         if self._succession is not None:
             self._succession.cancel()
-        self.goal, self._succession = goal, None
+        self.goal, self._succession, self._required_versions = goal, None, []
         self._drop_steps_at = self._context.clock.now + _HELD_STEP_ROUNDS * self._context.clock.period_s
 
     def handle_ownership_request(self, request: Request[CallBody], stripe_index: int) -> None:
@@ -89,8 +93,12 @@ class Handover:
         if self._succession is not None and self._succession.is_finished and self._succession.reply is None:
             self._succession, self._retry_at = None, clock.now + clock.failure_retry_s
         is_ready = self._succession is None and self._find_stripe_blocker(is_alone=is_alone) is None
-        if is_ready and own_join and (available := self._list_available()) and clock.is_due(self._retry_at):
-            self._request_succession(self._context.rng.choice(available), own_join)
+        if not (is_ready and own_join and clock.is_due(self._retry_at)):
+            self._required_versions = []
+            return
+        self._update_required_versions()
+        if candidates := [each for each in self._list_available() if self._has_required_versions(each)]:
+            self._request_succession(self._context.rng.choice(candidates), own_join)
 
     def find_blocker(self, *, is_alone: bool) -> str | None:
         """Return what the handover is waiting for, or None if the peer may stop."""
@@ -98,12 +106,26 @@ class Handover:
             return None
         if (blocker := self._find_stripe_blocker(is_alone=is_alone)) is not None:
             return blocker
+        if self.goal is Goal.LEAVE and self._required_versions and self._list_available() and self._succession is None:
+            return "no running peer has saved all blocks that it has"
         if self.goal is Goal.LEAVE and (self._succession is None or self._succession.reply is None):
             return "no running peer has agreed to be its successor"
         return None
 
     def _list_available(self) -> list[Neighbor]:
         return [each for each in self._neighbors.linked if each.capability is not Capability.UNAVAILABLE]
+
+    def _update_required_versions(self) -> None:
+        """Require the present versions at first, and again when an account or a chain appears or is replaced."""
+        versions = [each.replica.version for each in self._stripes]
+        if _list_ids(versions) != _list_ids(self._required_versions):
+            self._required_versions = versions
+
+    def _has_required_versions(self, neighbor: Neighbor) -> bool:
+        return all(
+            neighbor.versions.get(index, Version()).has_reached(version)
+            for index, version in enumerate(self._required_versions)
+        )
 
     def _find_stripe_blocker(self, *, is_alone: bool) -> str | None:
         has_available_neighbor = bool(self._list_available())
@@ -130,3 +152,7 @@ class Handover:
         joins = encode_joins({state.join_id: own_join.mark_left(has_left=True)})
         request = SuccessorRequest(tuple((index, replace(entry, data=b"")) for index, entry in entries), joins)
         self._succession = context.calls.start_call(successor.contact, request, [entry.data for _, entry in entries])
+
+
+def _list_ids(versions: list[Version]) -> list[set[int]]:
+    return [{*each.heights, *each.heads} for each in versions]
