@@ -225,7 +225,7 @@ def test_fuzzed_snapshot_with_a_valid_checksum_is_decoded_or_refused(offset, siz
     assert serialize_state(state)
 
 
-@pytest.mark.parametrize(("snapshot_mb", "expected_log_mb"), [(1, 8), (10, 50), (60, 120), (600, 1200)])
+@pytest.mark.parametrize(("snapshot_mb", "expected_log_mb"), [(1, 8), (10, 50), (60, 60), (600, 600)])
 def test_log_of_a_large_model_is_limited_in_bytes(snapshot_mb, expected_log_mb):
     sizes = expected_log_mb * 10**6 - 1, expected_log_mb * 10**6
     assert [SnapshotPolicy().is_due(snapshot_mb * 10**6, size, 0.0) for size in sizes] == [False, True]

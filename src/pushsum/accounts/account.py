@@ -13,7 +13,7 @@ disjoint from that of every other account. A retry whose first attempt may have 
 All values are immutable, so a caller detects a change by identity.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
 from itertools import combinations
@@ -36,7 +36,7 @@ from pushsum.accounts.sums import (
     narrow_mass,
     widen_mass,
 )
-from pushsum.base.arrays import Bounds, Buffer, Float64Array
+from pushsum.base.arrays import Array, Bounds, Buffer, Float64Array
 from pushsum.base.constraints import Range
 from pushsum.errors import ProtocolError
 
@@ -121,7 +121,7 @@ class AccountHeader:
 @dataclass(frozen=True, slots=True, eq=False)
 class Account:
     head: Head
-    # In an `AccountSet`, its masses may be float32; see `narrow_mass`.
+    # In an `AccountSet`, the masses of these sums may be float32; see `narrow_mass`.
     final: Sum = field(default_factory=Sum)
     tentative: dict[int, Sum] = field(default_factory=dict)
     # Kept forever, so that a returning peer's copy of an absorbed account is never added again.
@@ -129,6 +129,10 @@ class Account:
 
     def list_masses(self) -> list[Float64Array]:
         return [mass for each in (self.final, *self.tentative.values()) for mass in (each.mass, each.model_mass)]
+
+    def convert_masses(self, convert: Callable[[Array], Array]) -> "Account":
+        final, *others = (each.convert_masses(convert) for each in (self.final, *self.tentative.values()))
+        return replace(self, final=final, tentative=dict(zip(self.tentative, others, strict=True)))
 
     def encode_payloads(self, bounds: Bounds) -> list[bytes]:
         shared = self.final.shared_model
@@ -307,7 +311,7 @@ class AccountSet:
                     f"account {account_id:x} is a fork or a part of account {other.head.account_id:x}"
                 )
         others = {key: each for key, each in others.items() if not _is_superseded(each, account)}
-        return AccountSet(others | {account_id: replace(account, final=account.final.convert_masses(narrow_mass))})
+        return AccountSet(others | {account_id: account.convert_masses(narrow_mass)})
 
 
 def _is_superseded(account: Account, other: Account) -> bool:

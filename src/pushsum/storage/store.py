@@ -38,7 +38,8 @@ class SnapshotPolicy:
     max_log_ratio: float = 8.0
     # A phone cannot spare that much for a large model. This limit applies as long as the ratio stays above the next.
     max_log_bytes: int = 50_000_000
-    min_log_ratio: float = 2.0
+    # While a snapshot is written, the directory holds 2 + min_log_ratio snapshots (journal/resource-use.md).
+    min_log_ratio: float = 1.0
     # In passes over the model, of about 13 ms each at 5M parameters. It bounds the recovery time of small records.
     max_replay_cost: float = 220.0
     # A shorter log is never replaced, since a snapshot costs two syncs however small the model is.
