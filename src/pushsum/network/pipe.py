@@ -172,8 +172,9 @@ class Pipe:
             return
         self._link.counters["bytes_received"] += byte_count
         data = self._link.receive_buffer[:byte_count]
-        if limiter := self._link.receive_limiter:
-            self._delay_input(limiter.reserve_bytes(byte_count, self._link.loop.time()), bytes(data))
+        limiter, now = link.receive_limiter, link.loop.time()
+        if limiter and (due_time := limiter.reserve_bytes(byte_count, now)) > now:
+            self._delay_input(due_time, bytes(data))
         else:
             self._owner.handle_input(data)
 
