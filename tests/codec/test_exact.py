@@ -7,7 +7,14 @@ import struct
 import numpy as np
 import pytest
 
-from pushsum.codec.exact import decode_exact, encode_exact, round_to_grid
+from pushsum.codec.exact import (
+    decode_exact,
+    decode_fixed_point,
+    encode_exact,
+    encode_fixed_point,
+    round_to_fixed_point,
+    round_to_grid,
+)
 from pushsum.errors import ProtocolError
 from tests.fuzzing import fuzz_parser
 
@@ -128,3 +135,18 @@ def test_step_of_zero_rounds_to_the_finest_grid():
     values = 0.69 * np.random.default_rng(0).standard_normal(1000)
     rounded = round_to_grid(values, (0, 1000), np.zeros(1), random.Random(0))
     assert np.abs(rounded - values).max() <= 2.0**-49 * np.abs(values).max()
+
+
+@pytest.mark.parametrize("step", [1e-12, 1e-6, 2.0**-14, 1e-2, 100.0])
+@pytest.mark.parametrize("size", [300, 40_000])
+def test_rounded_integers_have_the_encoding_and_the_grids_of_their_values(step, size):
+    bounds = 0, size, 2 * size, 3 * size, 3 * size + 1
+    values = np.random.default_rng(size).standard_normal(bounds[-1]).clip(-1 + 1e-9, 1 - 1e-9)
+    values[size : 2 * size], values[2 * size : 3 * size] = 0, np.rint(values[2 * size : 3 * size])
+    rounded = round_to_fixed_point(values, bounds, np.full(4, step), random.Random(0))
+    data = encode_fixed_point(rounded, bounds)
+    cached, decoded = decode_fixed_point(data, bounds), decode_fixed_point(bytearray(data), bounds)
+    assert cached is rounded
+    for actual, expected in zip(rounded, decoded, strict=True):
+        np.testing.assert_array_equal(actual, expected, strict=True)
+    assert data == encode_exact(round_to_grid(values, bounds, np.full(4, step), random.Random(0)), bounds)

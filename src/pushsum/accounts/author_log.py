@@ -32,7 +32,7 @@ from pushsum.accounts.sums import (
 )
 from pushsum.base.arrays import Array, Bounds, Float64Array
 from pushsum.base.constraints import Range, check_range
-from pushsum.tensors.arithmetic import round_to_float32
+from pushsum.tensors.arithmetic import round_to_float32, scale_and_add
 
 Label = Annotated[int, Range(0, 2**62 - 1)]
 # The first and the last update index, inclusive. Index 0 is the join.
@@ -144,10 +144,7 @@ class AuthorLog:
     def unsealed_mass(self) -> Float64Array:
         if not len(self.first_update):
             return self.stored_mass
-        mass: Float64Array = np.multiply(self.first_update, self.first_factor, dtype=np.float64)
-        if len(self.stored_mass):
-            mass += self.stored_mass
-        return mass
+        return scale_and_add(self.first_update, np.multiply, self.first_factor, self.stored_mass)
 
     def replace_unsealed_mass(self, mass: Float64Array) -> "AuthorLog":
         return replace(self, stored_mass=mass, first_update=create_zero_mass())
@@ -157,8 +154,8 @@ class AuthorLog:
         if self.unsealed_indexes is None and not len(self.first_update):
             log = replace(self, first_update=values, first_factor=factor)
         else:
-            mass = np.multiply(values, factor, dtype=np.float64)
-            log = self.replace_unsealed_mass(add_masses(self.unsealed_mass, mass))
+            mass = self.unsealed_mass
+            log = self.replace_unsealed_mass(scale_and_add(values, np.multiply, factor, mass) if len(values) else mass)
         return replace(
             log,
             next_label=max(self.next_label + 1, min_label),

@@ -12,8 +12,8 @@ from pushsum.accounts.account import AccountSet
 from pushsum.accounts.state import ReplicaState
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.weights import to_float
-from pushsum.codec.exact import round_to_grid
-from pushsum.codec.fixed_point import Segments
+from pushsum.codec.exact import round_to_fixed_point
+from pushsum.codec.fixed_point import FixedPoint, Segments
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
 
@@ -50,10 +50,10 @@ def compute_steps(state: ReplicaState, stripe_index: int, tolerance: float, own_
 
 def round_update(
     state: ReplicaState, stripe_index: int, tolerance: float, mass: Float64Array, rng: random.Random
-) -> Float64Array:
+) -> FixedPoint:
     """Round `mass`, which must not be empty. Fine segments are rounded up, so that no variance becomes negative."""
     steps, is_fine, _ = _plan_rounding(state, stripe_index, tolerance, mass)
-    return round_to_grid(mass, state.stripes[stripe_index].bounds, steps, rng, is_fine)
+    return round_to_fixed_point(mass, state.stripes[stripe_index].bounds, steps, rng, is_fine)
 
 
 def _plan_rounding(

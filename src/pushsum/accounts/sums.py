@@ -15,6 +15,7 @@ from pushsum.base.constraints import Range
 from pushsum.base.weights import MAX_UNITS, to_float
 from pushsum.codec.exact import decode_exact, encode_exact
 from pushsum.errors import ProtocolError
+from pushsum.tensors.arithmetic import iterate_chunks
 
 Identifier = Annotated[int, Range(0, 2**63 - 1)]
 Height = Annotated[int, Range(0, 2**62)]
@@ -51,7 +52,11 @@ def add_masses(first: Array, second: Array) -> Array:
     """Return the sum, which may be one of the arguments. No mass is modified once it is shared."""
     if not len(first) or not len(second):
         return first if len(first) else second
-    total: Float64Array = np.add(first, second, dtype=np.float64)
+    if first.itemsize == second.itemsize == 8:
+        return first + second
+    narrow, wide = (first, second) if first.itemsize < second.itemsize else (second, first)
+    total = narrow.astype(np.float64)
+    total += wide
     return total
 
 
@@ -59,12 +64,17 @@ def narrow_mass(mass: Array) -> Array:
     """Return a large `mass` as float32, to halve its memory, if that keeps its values."""
     if len(mass) < MIN_NARROWED_SIZE or mass.itemsize == 4:
         return mass
+    narrowed = np.empty(len(mass), np.float32)
     try:
         with np.errstate(over="raise", under="raise"):
-            narrowed = mass.astype(np.float32)
+            for chunk, scratch in iterate_chunks(len(mass)):
+                narrowed[chunk] = mass[chunk]
+                scratch[:] = narrowed[chunk]
+                if (scratch != mass[chunk]).any():
+                    return mass
     except FloatingPointError:
         return mass
-    return narrowed if np.array_equal(narrowed, mass) else mass
+    return narrowed
 
 
 def widen_mass(mass: Array) -> Float64Array:
@@ -72,7 +82,8 @@ def widen_mass(mass: Array) -> Float64Array:
 
 
 def compact_mass(mass: Array) -> Array:
-    return mass if mass.any() else create_zero_mass()
+    # `any` does not stop at the first nonzero value.
+    return mass if mass[:1024].any() or mass.any() else create_zero_mass()
 
 
 def encode_mass(mass: Float64Array, bounds: Bounds) -> bytes:

@@ -28,7 +28,7 @@ from pushsum.aggregation.collector import SLOT_HEIGHT_COUNT
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Float64Array
 from pushsum.base.weights import to_float
-from pushsum.codec.exact import encode_exact, round_to_grid
+from pushsum.codec.exact import encode_exact, encode_fixed_point, round_to_grid
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.owners import OwnerTracker
@@ -77,7 +77,7 @@ def round_mass(context: Context, stripe_index: int, mass: Float64Array) -> bytes
     if not len(mass):
         return encode_exact(np.zeros(stripe.size), stripe.bounds)
     rounded = round_update(context.state, stripe_index, context.settings.agreement_tolerance, mass, context.rng)
-    return encode_exact(rounded, stripe.bounds)
+    return encode_fixed_point(rounded, stripe.bounds)
 
 
 def _merge_kinds(first: UploadKind, second: UploadKind) -> UploadKind | None:
@@ -174,7 +174,10 @@ class Author:
         context = self._context
         steps = compute_steps(context.state, self._stripe.index, context.settings.agreement_tolerance, total.mass)
         segments = find_updated_segments(self._stripe, total.mass, steps)
-        return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments)
+        data = (
+            selection.entries[0].data if len(selection.entries) == len(terms) == 1 and terms[0].part.is_whole else b""
+        )
+        return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments, data=data)
 
     def _round_part(self, term: Term) -> Float64Array:
         """Return the mass of `term` on a grid, which masks need."""

@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 from pushsum.accounts.sums import Lane, SumHeader, Term, create_zero_mass
 from pushsum.base.arrays import Float64Array
-from pushsum.codec.exact import encode_exact
+from pushsum.codec.exact import decode_fixed_point, encode_exact
 from pushsum.codec.fixed_point import FixedPoint, Segments, convert_to_fixed_point
 from pushsum.codec.masked_sums import MaskedUpload, measure_extent
 from pushsum.codec.masking import MaskKeys
@@ -44,6 +44,8 @@ class Upload:
     updated_segments: bytes = b""
     # One that holds `mass`, in place of that which `measure_extent` would give.
     extent: bytes = b""
+    # The result of `encode_exact` for `mass`, if that is at hand.
+    data: bytes = b""
 
 
 class Uploader:
@@ -71,7 +73,11 @@ class Uploader:
             request.refuse()
             return
         bounds = self._context.get_bounds(collection)
-        mass = convert_to_fixed_point(upload.mass, Segments(bounds))
+        mass = (
+            decode_fixed_point(upload.data, bounds)
+            if upload.data
+            else convert_to_fixed_point(upload.mass, Segments(bounds))
+        )
         extent = upload.extent or measure_extent(mass, bounds)
         self._promised[_get_queue(collection)] = collection, replace(upload, mass=create_zero_mass(), terms=()), mass
         public_key = self._get_keys().public_key

@@ -21,6 +21,8 @@ from pushsum.codec.fixed_point import (
     MIN_EXPONENT,
     FixedPoint,
     Segments,
+    choose_integer_type,
+    coarsen_grids,
     convert_to_fixed_point,
     scale_values,
 )
@@ -51,6 +53,8 @@ _TABLE_BYTES_PER_SEGMENT = 3
 # The table has `exponent + (factor - 1) * _EXPONENT_COUNT` for a grid of `factor * 2 ** exponent`.
 _EXPONENT_COUNT = MAX_EXPONENT - MIN_EXPONENT + 1
 MAX_FACTOR = 15
+# By item size, the fastest type that holds the sum of a chunk's magnitudes.
+_SUM_TYPES = {2: np.int32, 4: np.int64, 8: np.float64}
 
 
 class _EncodedVector(NamedTuple):
@@ -58,6 +62,8 @@ class _EncodedVector(NamedTuple):
     bounds: Bounds
     # The segment indexes and the elements of each group.
     groups: list[tuple[list[int], Array]]
+    # None if the decoder multiplies it by factors.
+    fixed_point: FixedPoint | None = None
 
 
 # An author decodes an entry twice just after encoding it, and an owner its block. Nothing else depends on this.
@@ -67,6 +73,13 @@ _last_encoded = _EncodedVector(b"", (), [])
 def round_to_grid(
     values: Float64Array, bounds: Bounds, steps: Float64Array, rng: random.Random, is_upward: Array | None = None
 ) -> Float64Array:
+    """Return the values of `round_to_fixed_point`."""
+    return round_to_fixed_point(values, bounds, steps, rng, is_upward).compute_values(Segments(bounds))
+
+
+def round_to_fixed_point(
+    values: Float64Array, bounds: Bounds, steps: Float64Array, rng: random.Random, is_upward: Array | None = None
+) -> FixedPoint:
     """Round segment `i` of `values` stochastically to multiples of the largest power of two up to `steps[i]`.
 
     Multiples stay unchanged. The dither has 16 bits, so the bias is at most 2 ** -17 of the grid's step. That step is
@@ -82,12 +95,13 @@ def round_to_grid(
     exponents = np.maximum(step_exponents, peak_exponents - _MAX_ROUNDED_BITS)
     # One value's dither is uniform although all chunks share the low bytes, which halves the secret bytes to generate.
     high_bytes, low_bytes = np.split(draw_secret_bytes(rng, len(values) + min(len(values), CHUNK_SIZE)), [len(values)])
-    low_parts = (low_bytes + np.float32(128.5)) * np.float32(2.0**-16)
+    low_parts = (low_bytes.astype(np.float64) + 128.5) * 2.0**-16
     is_upward = np.zeros(len(segments), np.bool_) if is_upward is None else is_upward
     is_narrow = ~is_upward & (peak_exponents - exponents <= _MAX_DITHERED_BITS)
-    rounded = np.empty(len(values))
+    rounded = np.empty(len(values), choose_integer_type(int((peak_exponents - exponents).max(initial=0))))
     for chunk, indexes in segments.iterate_chunks():
-        dither = high_bytes[chunk] * np.float32(2.0**-8)
+        dither = high_bytes[chunk].astype(np.float64)
+        dither *= 2.0**-8
         dither += low_parts[: len(dither)]
         scaled = scale_values(values[chunk], -exponents, indexes)
         if is_narrow[indexes].all():
@@ -99,8 +113,8 @@ def round_to_grid(
             # A tiny value may underflow to 0.
             is_below = scale_values(integers, exponents, indexes) < values[chunk]
             integers += np.where(is_upward[indexes], is_below, np.rint(scaled - integers + dither))
-        scale_values(integers, exponents, indexes, rounded[chunk])
-    return rounded
+        rounded[chunk] = integers
+    return coarsen_grids(FixedPoint(rounded, exponents, np.ones(len(segments), np.bool_)), segments)
 
 
 def encode_exact(values: Float64Array, bounds: Bounds, factors: Array | None = None) -> bytes:
@@ -108,9 +122,19 @@ def encode_exact(values: Float64Array, bounds: Bounds, factors: Array | None = N
 
     With `factors`, from 1 to MAX_FACTOR, the decoder multiplies segment `i` by `factors[i]`.
     """
+    return _encode_segments(convert_to_fixed_point(values, Segments(bounds)), values, bounds, factors)
+
+
+def encode_fixed_point(values: FixedPoint, bounds: Bounds) -> bytes:
+    """Return `encode_exact` of `values`, which are from `round_to_fixed_point`."""
+    assert values.is_exact.all(), "only float64 values can be encoded raw"
+    return _encode_segments(values, np.empty(0), bounds, None)
+
+
+def _encode_segments(fixed_point: FixedPoint, values: Float64Array, bounds: Bounds, factors: Array | None) -> bytes:
+    """`values` are read only where `fixed_point` is not exact."""
     global _last_encoded
     segments, groups = Segments(bounds), []
-    fixed_point = convert_to_fixed_point(values, segments)
     group_ids = _assign_groups(values, fixed_point, segments)
     grids = fixed_point.exponents + (0 if factors is None else (factors - 1) * _EXPONENT_COUNT)
     table = np.concatenate([group_ids, grids.astype("<i2").view(np.uint8)])
@@ -124,7 +148,7 @@ def encode_exact(values: Float64Array, bounds: Bounds, factors: Array | None = N
             parts += _encode_nonzero_indexes(is_nonzero)
             elements = elements.compress(is_nonzero)
         parts += [(elements + 0.0).astype("<f8", copy=False).tobytes()] if is_raw else _encode_wide_integers(elements)
-    _last_encoded = encoded = _EncodedVector(b"".join(parts), bounds, groups)
+    _last_encoded = encoded = _EncodedVector(b"".join(parts), bounds, groups, fixed_point if factors is None else None)
     return bytes(encoded.data)
 
 
@@ -141,9 +165,18 @@ def decode_exact(data: Buffer, bounds: Bounds) -> Float64Array:
         ]
         reader.check_exhausted()
     values = segments.scale_groups(groups, steps)
-    if (peak := max(values.max(initial=0), -values.min(initial=0))) > MAX_MAGNITUDE:
+    # No integer reaches 2 ** 63, so most steps make a pass over the values unnecessary.
+    is_bounded = steps.max(initial=0) <= MAX_MAGNITUDE / 2**63 and not (group_ids % _SPARSE_FLAG == _RAW_GROUP).any()
+    if not is_bounded and (peak := max(values.max(initial=0), -values.min(initial=0))) > MAX_MAGNITUDE:
         raise ProtocolError(f"expected magnitudes of at most {MAX_MAGNITUDE:g}, got {peak:g}")
     return values
+
+
+def decode_fixed_point(data: Buffer, bounds: Bounds) -> FixedPoint:
+    """Return `convert_to_fixed_point` of `decode_exact`. The caller must not modify the result."""
+    if (encoded := _last_encoded).data is data and encoded.bounds is bounds and encoded.fixed_point is not None:
+        return encoded.fixed_point
+    return convert_to_fixed_point(decode_exact(data, bounds), Segments(bounds))
 
 
 def _assign_groups(values: Float64Array, fixed_point: FixedPoint, segments: Segments) -> Array:
@@ -153,7 +186,7 @@ def _assign_groups(values: Float64Array, fixed_point: FixedPoint, segments: Segm
         magnitudes = np.abs(fixed_point.integers[chunk])
         if isinstance(indexes, int):
             nonzero_counts[indexes] += np.count_nonzero(magnitudes)
-            sums[indexes] += magnitudes.sum(dtype=np.float64 if magnitudes.itemsize == 8 else np.int64)
+            sums[indexes] += magnitudes.sum(dtype=_SUM_TYPES[magnitudes.itemsize])
         else:
             nonzero_counts += np.bincount(indexes, magnitudes != 0, len(segments))
             sums += np.bincount(indexes, magnitudes, len(segments))
@@ -247,7 +280,7 @@ def _decode_wide_integers(reader: Reader, count: int) -> Array:
 def _encode_frame(integers: Array) -> list[bytes]:
     """Low bits beyond the range or the largest divisor of `encode_integers` stay uncoded."""
     is_narrow = max(int(integers.max()), -int(integers.min())) <= MAX_INTEGER
-    if is_narrow and (parts := encode_rice(integers.astype(np.int32, copy=False))):
+    if is_narrow and (parts := encode_rice(integers.astype(np.int32) if integers.itemsize > 4 else integers)):
         return [bytes([_RICE_FRAME]), *parts]
     magnitudes = np.abs(integers)
     peak, low_bit_count = int(magnitudes.max()), 0

@@ -4,9 +4,9 @@ Functions work on chunks that fit the CPU's cache. A chunk is a part of one segm
 segments add no overhead.
 """
 
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from functools import lru_cache
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -84,16 +84,17 @@ class Segments:
         shifts, may_underflow = -exponents, exponents.max(initial=0) > 0
         for chunk, indexes in self.iterate_chunks():
             integers[chunk] = scaled = scale_values(values[chunk], shifts, indexes)
-            differs = integers[chunk] != scaled
+            differs = np.rint(scaled) != scaled
             if may_underflow:
                 differs |= (scaled == 0) & (values[chunk] != 0)
             if differs.any():
                 is_exact[indexes if isinstance(indexes, int) else indexes[differs]] = False
         return integers, is_exact
 
-    def scale_groups(self, groups: Iterable[tuple[Sequence[int], Array]], steps: Float64Array) -> Float64Array:
+    def scale_groups(self, groups: Sequence[tuple[Sequence[int], Array]], steps: Float64Array) -> Float64Array:
         """Return the segments that `gather_values` has grouped, each times its step. Other segments are zero."""
-        values = np.zeros(self.value_count)
+        is_complete = sum(len(indexes) for indexes, _ in groups) == len(self)
+        values = np.empty(self.value_count) if is_complete else np.zeros(self.value_count)
         with np.errstate(over="ignore", under="ignore"):
             for indexes, integers in groups:
                 offset = 0
@@ -135,10 +136,16 @@ def convert_to_fixed_point(values: Float64Array, segments: Segments) -> FixedPoi
     if not is_exact.all():
         exponents = peak_exponents - MAX_INTEGER_BITS
         integers, is_exact = segments.convert_to_integers(values, exponents, np.int64)
+    return coarsen_grids(FixedPoint(integers, exponents, is_exact), segments)
+
+
+def coarsen_grids(values: FixedPoint, segments: Segments) -> FixedPoint:
+    """Return `values` on each exact segment's coarsest grid. Their integers are shifted in place."""
+    integers, exponents, is_exact = values
     set_bits = np.where(is_exact, segments.reduce_values(np.bitwise_or, integers), 1)
     trailing_zero_counts = np.maximum(np.frexp(set_bits & -set_bits)[1] - 1, 0)
     shifts = trailing_zero_counts.astype(integers.dtype)
-    for chunk, indexes in segments.iterate_chunks():
+    for chunk, indexes in segments.iterate_chunks() if shifts.any() else ():
         integers[chunk] >>= shifts[indexes]
     return FixedPoint(narrow_integers(integers), np.where(set_bits, exponents + trailing_zero_counts, 0), is_exact)
 
@@ -146,7 +153,12 @@ def convert_to_fixed_point(values: Float64Array, segments: Segments) -> FixedPoi
 def narrow_integers(integers: Array) -> Array:
     """Return `integers` in the narrowest of int16, int32 and int64 that holds twice their magnitudes."""
     peak = max(int(integers.max(initial=0)), -int(integers.min(initial=0)))
-    return integers.astype(np.int16 if peak < 2**14 else np.int32 if peak < 2**30 else np.int64, copy=False)
+    return integers.astype(choose_integer_type(peak.bit_length()), copy=False)
+
+
+def choose_integer_type(bit_count: int) -> type[np.signedinteger[Any]]:
+    """Return the narrowest of int16, int32 and int64 that holds twice a magnitude of `bit_count` bits."""
+    return np.int16 if bit_count <= 14 else np.int32 if bit_count <= _MAX_NARROW_BITS else np.int64
 
 
 @lru_cache(maxsize=64)

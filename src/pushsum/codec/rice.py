@@ -29,11 +29,11 @@ _MAX_PEAK_RATIO = 8
 
 
 def encode_rice(indexes: Array) -> list[bytes] | None:
-    """Encode int32 `indexes`, or return None if they are too few or too far from normal for this code."""
+    """Encode int16 or int32 `indexes`, or return None if they are too few or too far from normal for this code."""
     if len(indexes) < _SAMPLE_COUNT:
         return None
     # An odd stride does not lock onto the columns of a matrix whose width is a power of two.
-    sample = indexes[:: len(indexes) // _SAMPLE_COUNT | 1].copy()
+    sample = indexes[:: len(indexes) // _SAMPLE_COUNT | 1].astype(np.int32)
     peak, rms = int(compute_max_magnitude(indexes)), math.sqrt(np.square(sample, dtype=np.float64).mean())
     if peak > _MAX_PEAK_RATIO * rms:
         return None

@@ -1,7 +1,7 @@
-"""In-place arithmetic on flat float64 vectors.
+"""Arithmetic on flat float64 vectors.
 
 The log is replayed through these functions, so they use only element-wise IEEE operations and are bit-exact on
-every machine. They work in cache-sized chunks and allocate nothing of the vector's size.
+every machine. They work in cache-sized chunks and allocate no temporary of the vector's size.
 """
 
 from collections.abc import Iterator
@@ -34,6 +34,20 @@ def add_scaled(target: Float64Array, values: Array, scale: float) -> None:
             scratch[:] = values[chunk]
             scratch *= scale
             target[chunk] += scratch
+
+
+def scale_and_add(values: Array, operation: np.ufunc, operand: float, addend: Array) -> Float64Array:
+    """Return `operation(values, operand) + addend` as a new float64 array. An empty `addend` is omitted."""
+    result = np.empty(len(values))
+    # A ufunc that converts its own inputs takes twice as long as these copies.
+    for chunk, scratch in iterate_chunks(len(values)):
+        output = result[chunk]
+        output[:] = values[chunk]
+        operation(output, operand, out=output)
+        if len(addend):
+            scratch[:] = addend[chunk]
+            output += scratch
+    return result
 
 
 def round_to_float32(values: Array) -> Float32Array:
