@@ -21,6 +21,21 @@ was expected to fail had 0.3 s. The routers drop unsolicited packets; routers th
   lingering ends, and within 0.2 s if its ports are needed. Both cases pass. Data still in the kernel then is lost.
 - A punch's server never sent frames queued before the handshake, since it has no TLS output to send them with.
 
+## A missed punch blocked its pair for 120 s
+
+A NAT test timed out in CI because its two punchable peers never punched. With [thread delays](thread-delays.md), 10 of 161
+swarms stayed like that for the 30 s that we watched. Our first guess, that partners are merely random, was wrong.
+
+At short rounds a punch lasts 0.67 s. If one end is later than that, its SYN passes the other end's router, whose entry still
+exists, and finds no socket. That entry is then in the state `SYN_SENT2`, and stays there for 120 s: every later punch between
+those ports failed, however well it was timed. We infer that the router takes the reset, and each new sequence number, as out of window.
+
+| Option | Result |
+|---|---|
+| An unanswered attempt keeps its socket for 10 s, and the next punch to that address continues it | Chosen: 0 of 136 swarms. The late SYN completes a connection, whose reset the routers accept. It costs the kernel's retransmissions of one SYN. |
+| Longer punches | Not tried. They delay the relay for every pair that cannot punch. |
+| A new punch port after a failure | Not tried. Every neighbor would have to observe the new mapping. It alone would cover an end that is over 10 s late. |
+
 ## Decisions by reasoning, with no measured alternative
 
 - Credit is per hop, so a relay's bound of 256 KiB a direction does not depend on the ends.

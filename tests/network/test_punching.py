@@ -3,6 +3,7 @@ import itertools
 
 import pytest
 
+from pushsum.network import punching
 from pushsum.network.addresses import parse_address
 from pushsum.network.events import Connected, Disconnected, FrameReceived
 from pushsum.network.punching import GREETING, GREETING_MAGIC
@@ -74,6 +75,30 @@ async def test_punch_failure_fraction_fails_both_ends(open_endpoint):
     for endpoint in (first, second):
         assert (await endpoint.take_event(Disconnected)).failure
         assert endpoint.events == []
+
+
+@pytest.mark.parametrize("ending", ["timeout", "count", "close"])
+@run_async
+async def test_an_unanswered_attempt_outlives_its_punch_within_limits(open_endpoint, monkeypatch, ending):
+    async def connect_forever(candidate, source_port):
+        await started_ports.put(candidate[1][1])
+        try:
+            await asyncio.Future()
+        finally:
+            ended_ports.put_nowait(candidate[1][1])
+
+    started_ports, ended_ports, (endpoint,) = asyncio.Queue(), asyncio.Queue(), await open_punchers(open_endpoint, 1)
+    monkeypatch.setattr(punching, "connect_candidate", connect_forever)
+    monkeypatch.setattr(punching, "_LINGER_S", 0.01 if ending == "timeout" else 3600)
+    monkeypatch.setattr(punching, "_MAX_LINGERING_COUNT", 1 if ending == "count" else 2)
+    for port in (2000, 2001):
+        endpoint.transport.punch(port, 7, [f"127.0.0.1:{port}"], True)
+        assert await started_ports.get() == port
+        endpoint.transport.close_connection(port)
+    if ending == "close":
+        assert ended_ports.empty()
+        await endpoint.transport.close()
+    assert await ended_ports.get() == 2000
 
 
 def test_failing_pairs_are_symmetric_and_match_the_fraction():

@@ -102,6 +102,19 @@ def test_router_action_drops_connections_and_a_new_punch_succeeds(open_lab, acti
     assert_delivers(first, second, 3)
 
 
+@pytest.mark.parametrize("late_end_count", [0, 1])
+@pytest.mark.parametrize("is_retry_reversed", [False, True])
+def test_a_punch_succeeds_after_one_whose_ends_did_not_overlap(open_lab, late_end_count, is_retry_reversed):
+    _, _, (first, second) = open_lab(["double", "home"])
+    ends = [(first, second), (second, first)]
+    for endpoint, other in ends[: 1 + late_end_count]:
+        endpoint.call("punch", 2, 2, other.addresses, endpoint is first)
+        assert not endpoint.call("take_event", "Connected", 2, FAILURE_TIMEOUT_S)
+        endpoint.call("close_connection", 2)
+    start_punch(*ends[is_retry_reversed], 3)
+    assert_delivers(first, second, 3)
+
+
 @pytest.mark.parametrize("preset", PRESETS)
 def test_preset_starts_with_a_public_peer(preset):
     assert list_kinds(preset)[0] == "public"
@@ -152,7 +165,7 @@ def test_punchable_phones_keep_averaging_after_the_last_public_peer_dies(open_cl
 
 def test_a_swarm_recovers_from_router_faults_and_the_loss_of_a_relay(open_cluster):
     # The symmetric peer's third partner is relayed, and it chooses only peers that have punched. Two on one LAN can
-    # always retry a punch, whereas a router blocks it for 120 s after one whose two ends did not overlap in time.
+    # always retry a punch, whereas a router can block it for 120 s after one whose ends were far apart in time.
     lab, cluster = open_cluster(["public", "public", "shared", "shared", "home", "double", "symmetric"])
     submit_and_wait(cluster, 7, 2)
     wait_until(lambda: cluster.get_client(6).get_status().relayed_connection_count)

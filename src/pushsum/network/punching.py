@@ -2,6 +2,9 @@
 
 On each TCP connection, an end that connected sends a greeting with its role and the token, and an end that accepted
 answers with its own. The client then sends one byte on the connection that it selects. TLS authenticates afterwards.
+
+An unanswered attempt outlives its punch. If the other end's late SYN passed a Linux router and found no socket, that
+router would drop every SYN between the two ports for 120 s (journal/nat-transport.md).
 """
 
 import asyncio
@@ -32,6 +35,12 @@ _ATTEMPT_DELAYS_S = (0.0, 0.05, 0.1, 0.2, 0.4, 0.8, 1.6)
 _MAX_ACCEPTED_COUNT = 64
 _GREETING_TIMEOUT_S = 10.0
 _ACCEPT_RETRY_PERIOD_S = 0.02
+# How long, and how many, unanswered attempts stay open after their punches have failed.
+_LINGER_S = 10.0
+_MAX_LINGERING_COUNT = 32
+
+# Its result is the connected socket and its remote host.
+_Attempt = asyncio.Task[tuple[socket.socket, str]]
 
 
 @dataclass(eq=False)
@@ -42,6 +51,7 @@ class _Punch:
     hosts: dict[str, str]
     on_selected: Callable[[socket.socket, str], None]
     tasks: set[asyncio.Task[None]] = field(default_factory=set)
+    attempts: dict[_Attempt, Candidate] = field(default_factory=dict)
 
     def create_greeting(self, *, is_remote: bool = False) -> bytes:
         return GREETING.pack(GREETING_MAGIC, self.is_client != is_remote, self.token)
@@ -58,6 +68,8 @@ class PunchPort:
         self._listener: socket.socket | None = None
         self._punches: dict[int, _Punch] = {}
         self._accepted: dict[asyncio.Task[None], socket.socket] = {}
+        # Oldest first, each with the timer that ends it.
+        self._lingering: dict[Candidate, tuple[_Attempt, asyncio.TimerHandle]] = {}
 
     def reserve_port(self) -> int:
         """Return the port, which is bound on first use."""
@@ -95,6 +107,11 @@ class PunchPort:
             return
         for task in punch.tasks.union(() if self._punches else self._accepted):
             task.cancel()
+        for attempt, candidate in punch.attempts.items():
+            self._discard_lingering(candidate)
+            self._lingering[candidate] = attempt, self._loop.call_later(_LINGER_S, self._discard_lingering, candidate)
+        for candidate in list(self._lingering)[:-_MAX_LINGERING_COUNT]:
+            self._discard_lingering(candidate)
         if self._listener and not self._punches:
             self._loop.remove_reader(self._listener)
             # A forked child would otherwise keep the port listening.
@@ -105,8 +122,28 @@ class PunchPort:
 
     def close(self) -> None:
         """Release the port. Every punch must have ended."""
+        for candidate in list(self._lingering):
+            self._discard_lingering(candidate)
         if self._reservation:
             self._reservation.close()
+
+    def _discard_lingering(self, candidate: Candidate) -> None:
+        if candidate in self._lingering:
+            attempt, timer = self._lingering.pop(candidate)
+            timer.cancel()
+            _discard_attempt(attempt)
+
+    async def _run_attempt(self, punch: _Punch, candidate: Candidate) -> tuple[socket.socket, str]:
+        """Continue the lingering attempt to `candidate`, or start one. If cancelled, leave it in `punch.attempts`."""
+        if candidate in self._lingering:
+            attempt, timer = self._lingering.pop(candidate)
+            timer.cancel()
+        else:
+            attempt = self._loop.create_task(connect_candidate(candidate, self.reserve_port()))
+        punch.attempts[attempt] = candidate
+        await asyncio.wait([attempt])
+        del punch.attempts[attempt]
+        return attempt.result()
 
     async def _connect(self, punch: _Punch, candidate: Candidate) -> None:
         # A private IPv4 address is not reachable through a carrier's NAT64.
@@ -115,7 +152,7 @@ class PunchPort:
             # The kernel's handshake and the greetings bypass the emulated link, so their round trips are added here.
             await asyncio.sleep(delay_s + 4 * self._delay_s)
             try:
-                tcp_socket, host = await connect_candidate(candidate, self.reserve_port())
+                tcp_socket, host = await self._run_attempt(punch, candidate)
             except OSError as error:
                 if may_translate and error.errno in NO_ROUTE_ERRNOS:
                     may_translate = False
@@ -179,6 +216,8 @@ class PunchPort:
             if open_punch is punch:
                 if punch.is_client:
                     tcp_socket.send(_SELECTION)
+                while punch.attempts:
+                    _discard_attempt(punch.attempts.popitem()[0])
                 self.end_punch(connection_id)
                 selected_socket = StreamSocket(fileno=tcp_socket.detach())
                 selected_socket.setblocking(False)
@@ -226,6 +265,11 @@ def _bind_wildcard(port: int) -> socket.socket:
         tcp_socket.close()
         raise
     return tcp_socket
+
+
+def _discard_attempt(attempt: _Attempt) -> None:
+    if not attempt.cancel() and not attempt.cancelled() and attempt.exception() is None:
+        _reset_socket(attempt.result()[0])
 
 
 def _reset_socket(tcp_socket: socket.socket) -> None:
