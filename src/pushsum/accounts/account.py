@@ -220,6 +220,15 @@ class AccountSet:
             return self
         return AccountSet({key: account.drop_model_masses() for key, account in self.by_id.items()})
 
+    def find_shared_model(self, account_id: int, digest: int) -> SharedModel | None:
+        """Return the model with `digest` if `account_id` has it, or has none and can take it from another account."""
+        if (account := self.by_id.get(account_id)) is None:
+            return None
+        models = (
+            each.final.shared_model for each in ([account] if account.final.shared_model else self.by_id.values())
+        )
+        return next((each for each in models if each and each.digest == digest), None)
+
     def has_duplicate_entry(self) -> bool:
         finals = (account.final.manifest for account in self.by_id.values())
         return any(first.overlaps(second) for first, second in combinations(finals, 2))

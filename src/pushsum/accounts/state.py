@@ -83,6 +83,10 @@ class ReplicaState:
         """Return the stripe's divisor."""
         return max(0, self.accounts[stripe_index].total.weight_units + self.get_carried_weight_units(stripe_index))
 
+    def compute_joined_digest(self) -> int:
+        """Return a digest of the peer's joined model, as far as the logs have it unrounded."""
+        return sum(entry.model_digest for log in self.logs for entry in log.entries) % 2**63
+
     def compute_model(self, stripe_index: int, total: Sum) -> Array:
         """Return the stripe's estimate without the updates, if `total` is all that counts. Empty stands for zeros."""
         if (branch := self.progress[stripe_index].merged) is not None:

@@ -38,6 +38,8 @@ from pushsum.wire.messages.reports import Heartbeat
 
 # With this many entries that do not count, later updates stay in the unsealed mass, which bounds the log.
 _MAX_UNCOUNTED_COUNT = 3
+# A shared model waits this long for a silent account to be absorbed. As a retry, it would be a mass of full precision.
+_SHARED_DOUBT_ROUNDS = 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -104,6 +106,8 @@ class Author:
         # The entries, not yet final, that have counted at some time in this run.
         self._counted_ids: set[EntryId] = set()
         self._resumed_ids = self.log.list_entry_ids()
+        # When the joined model was last not in doubt about a silent account.
+        self._undoubted_at = context.clock.now
 
     @property
     def log(self) -> AuthorLog:
@@ -138,7 +142,7 @@ class Author:
             self._check_replica(accounts)
         self._doubt_resumed_entries(route.heartbeat.account_id)
         if route.heartbeat.account_id in accounts.by_id:
-            self.round_unshared_model(route.heartbeat.account_id)
+            self._round_unshared_model(route.heartbeat.account_id)
         if (selection := self._select_entries(route.heartbeat.account_id)) is None:
             return None
         content = selection.manifest, offerer.is_stopping
@@ -184,10 +188,10 @@ class Author:
         steps = compute_part_steps(self._context.state, self._stripe.index, term.mass)
         return round_to_grid(term.compute_mass(), self._stripe.bounds, steps, self._context.rng)
 
-    def round_unshared_model(self, account_id: int | None) -> None:
-        """Turn a joined model into mass, unless it is the shared model of `account_id` and in no doubt."""
+    def _round_unshared_model(self, account_id: int) -> None:
+        """Turn a joined model into mass, unless it can join the shared model of `account_id`, now or soon."""
         for entry in self.log.entries:
-            if entry.lane is Lane.SHARED_MODEL and (account_id is None or not self._is_shared(entry, account_id)):
+            if entry.lane is Lane.SHARED_MODEL and not self._may_become_shared(entry, account_id):
                 shared = SharedModel.from_bytes(entry.data, self._stripe.size, entry.weight_units)
                 mass, index = shared.compute_mass(), self._stripe.index
                 # If an earlier upload may count, it has the exact mass, and a remainder would be in excess.
@@ -197,10 +201,16 @@ class Author:
                 self._context.write(JoinRounded(self._stripe.index, entry.entry_id, data), False)
 
     def _is_shared(self, entry: Entry, account_id: int) -> bool:
-        account = self._replica.accounts.by_id.get(account_id)
-        shared = account and account.final.shared_model
-        doubts = self._find_doubts(entry, entry.entry_id.manifest, account_id)
-        return bool(shared and shared.digest == entry.model_digest and not doubts)
+        shared = self._replica.accounts.find_shared_model(account_id, entry.model_digest)
+        return shared is not None and not self._find_doubts(entry, entry.entry_id.manifest, account_id)
+
+    def _may_become_shared(self, entry: Entry, account_id: int) -> bool:
+        if self._replica.accounts.find_shared_model(account_id, entry.model_digest) is None:
+            return False
+        clock = self._context.clock
+        if all(map(self._tracker.is_alive, self._find_doubts(entry, entry.entry_id.manifest, account_id))):
+            self._undoubted_at = clock.now
+        return clock.now < self._undoubted_at + _SHARED_DOUBT_ROUNDS * clock.period_s
 
     def _doubt_resumed_entries(self, account_id: int) -> None:
         """If this disk was restored, the original may have sent them to an account that nobody here knows of."""

@@ -101,7 +101,7 @@ class Engine:
         self._context = context
         self._has_no_contacts = is_alone
         self._min_label = choose_min_label(state, wall_time, rng)
-        self._has_adopted = False
+        self._has_adopted, self._model_digest = False, state.compute_joined_digest()
         self._counted_sync_at = -math.inf
         self._pace = Pace(context)
         self._neighbors = neighbors = Neighbors(context, list_contacts)
@@ -229,6 +229,7 @@ class Engine:
                 self._context.save_record(EntrySealed(stripe.index, data, Lane.SHARED_MODEL, state.weight_units))
             else:
                 seal_entry(self._context, stripe.index, lane, state.weight_units)
+        self._model_digest = state.compute_joined_digest()
         self._joins.recompute_digest()
         self._context.clock.schedule(self._context.clock.now)
 
@@ -342,8 +343,9 @@ class Engine:
         member_count = context.state.join_totals.member_count
         # A later generation has one model, from which every branch starts.
         awaits_model = has_swarm_trained and not (self.has_trained or context.state.generation_number)
+        rank_fraction, digest = self._offers.rank_fraction, self._model_digest
         situation = Situation(
-            capability, is_alone, member_count, owned_indexes, self._offers.rank_fraction, has_stalled, awaits_model
+            capability, is_alone, member_count, owned_indexes, rank_fraction, has_stalled, awaits_model, digest
         )
         self._advance_round(situation)
         while calls.take_has_local_progress():
@@ -358,6 +360,7 @@ class Engine:
             self._isolation.is_searching,
             self._witnesses.is_confirmed,
             has_stalled,
+            self._model_digest,
         )
         self._reporter.advance(profile, self._joins.digest)
         calls.advance()

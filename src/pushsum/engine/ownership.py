@@ -17,7 +17,7 @@ from weakref import ref
 
 from pushsum.accounts.account import AccountSet, Block, Head
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.sums import Heights, Lane, Sum, encode_mass
+from pushsum.accounts.sums import Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
@@ -46,7 +46,7 @@ _MIN_UPTIME_ROUNDS = 12
 # The number of peers that open an account doubles in each step, until a heartbeat stops them. A step is the shorter of
 # these rounds and this fraction of the timeout, which grows with the round trips.
 _FAILOVER_STEP_ROUNDS, _FAILOVER_STEP_TIMEOUTS = 0.4, 0.25
-# If more peers start together, several open accounts, and every peer would download each one's unrounded model.
+# If more peers start together with different models, several open accounts, and all would download each unrounded one.
 _MAX_FOUNDER_COUNT = 4
 # An account id is the swarm round of its opening above this many random bits, so that the oldest is preferred.
 _RANDOM_ID_BIT_COUNT = 40
@@ -66,6 +66,8 @@ class Situation:
     has_stalled: bool = False
     # Whether the swarm has trained, and this peer has none of that. A first branch would mix its own model into it.
     awaits_model: bool = False
+    # `Profile.model_digest`.
+    model_digest: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -249,7 +251,11 @@ class Ownership:
         """The first account of a stripe starts with this peer's model, which equal joins then need not send."""
         entries = self._context.state.logs[self._stripe.index].entries
         entry = next((each for each in entries if each.lane is Lane.SHARED_MODEL and not each.slots), None)
-        if entry is None or self._replica.accounts.total.manifest or situation.member_count > _MAX_FOUNDER_COUNT:
+        reports = (each.report for each in self._neighbors.list_reporting())
+        digests = [each.profile.model_digest for each in reports if each and each.profile.model_digest]
+        is_common = 0 < len(digests) <= 2 * digests.count(situation.model_digest)
+        is_useful = is_common or situation.member_count <= _MAX_FOUNDER_COUNT
+        if entry is None or self._replica.accounts.total.manifest or not is_useful:
             self._write_block(account_id)
         else:
             self._write_block(account_id, added=Sum(entry.header), lane=entry.lane, data=entry.data)
@@ -276,16 +282,13 @@ class Ownership:
         accounts, rng = self._replica.accounts, self._context.rng
         if not total.manifest or accounts.heights[collection.account_id] >= collection.last_height:
             return
+        data = None
         if collection.kind.lane is Lane.SHARED_MODEL:
-            shared = accounts.by_id[collection.account_id].final.shared_model
-            if (
-                shared is None
-                or shared.digest != collection.kind.model_digest
-                or total.header.doubts
-                or total.header.weight_units < 0
-            ):
+            shared = accounts.find_shared_model(collection.account_id, collection.kind.model_digest)
+            if shared is None or total.header.doubts or total.header.weight_units < 0:
                 return
-            total = Sum(total.header)
+            has_values = shared is accounts.by_id[collection.account_id].final.shared_model
+            total, data = Sum(total.header), b"" if has_values else encode_values(shared.values)
         # Retries share a sum only if they doubt the same accounts, since they are then decided together.
         doubted_ids, own_sums = total.header.doubts.keys(), accounts.by_id[collection.account_id].tentative
         dropped_keys, promoted_keys = accounts.decide_tentative_sums(collection.account_id)
@@ -301,7 +304,7 @@ class Ownership:
                 self._context.counters["overlapping_sums_refused"] += 1
                 return
             key = accounts.counted_keys[0] - 1 - rng.getrandbits(32)
-        self._write_block(collection.account_id, added=total, tentative_key=key, lane=collection.kind.lane)
+        self._write_block(collection.account_id, added=total, tentative_key=key, lane=collection.kind.lane, data=data)
 
     def _tidy_account(self, account_id: int) -> None:
         """Write a block if there are accounts to absorb, tentative sums to decide, or a remainder to return."""

@@ -210,8 +210,7 @@ class Replica:
         self._requested_at, self._requested_at_bytes = self._context.clock.now, self._context.calls.received_bytes
         self._requested = source.versions[self._stripe.index]
         missing = self._find_unreached(self._requested)
-        is_behind = any(height > self.accounts.heights.get(key, -1) + 1 for key, height in missing.heights.items())
-        if is_behind and not self._requested.heads:
+        if not self._requested.heads:
             self._cache_shared_models()
         digest = self._compute_origin_digest() if missing.heads and not self.progress.branches else 0
         steps = {each.stop: each.author_id for each in self._context.state.step_logs[self._stripe.index].entries}

@@ -125,7 +125,7 @@ class ReplicaServer:
     def _is_smaller(self, account: Account, chain: list[tuple[Block, bytes]], body: CatchUpRequest) -> bool:
         """Return whether `account` is less to download than `chain`.
 
-        A caller that knows that it lacks several blocks has cached its shared model, and so does not download that.
+        A caller has cached its shared models, and so does not download those.
         """
         account_id, sizes = account.head.account_id, [len(data) for _, data in chain]
         is_behind = body.missing.heights.get(account_id, 0) > body.known.heights.get(account_id, math.inf) + 1

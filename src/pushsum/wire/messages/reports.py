@@ -53,6 +53,8 @@ class Profile:
     is_confirmed: bool = True
     # Whether a round that it owned has recently taken too long, so that others should own the stripes.
     has_stalled: bool = False
+    # Of the model with which it has joined, or 0 if that was already final or rounded at the start of this run.
+    model_digest: Identifier = 0
 
 
 @dataclass(frozen=True, slots=True)
