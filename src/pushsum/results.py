@@ -30,7 +30,7 @@ class Receipt:
     update_index: int
     round_index: int
     # 1.0 unless the update was submitted with `as_step=True`. A step has its expected scale until it is published, then
-    # the real one, or 0.0 if it was dropped as stale.
+    # the real one, or 0.0 if it was dropped as stale or for its origin.
     scale: float = field(compare=False)
     digest: str
     # The update counts only until the swarm leaves this generation.
@@ -133,6 +133,8 @@ class Status:
     budget_remaining_download_bytes: int | None = None
     # While a step is lent to a batch of slow trainers, the last update that is published or lent. Otherwise 0.
     lent_update_index: int = 0
+    # How often, over all stripes, a model that was trained from another initial model has replaced the estimate.
+    origin_change_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,7 +3,6 @@
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from tests.protocol.faults import expect_failure
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -163,9 +162,7 @@ def test_a_seed_passes_on_a_generation_whose_model_comes_from_a_member():
     assert_converges_to(swarm, 5.0)
 
 
-@pytest.mark.parametrize(
-    "is_replaced", [False, pytest.param(True, marks=expect_failure("W283: no host knows that the swarm has trained"))]
-)
+@pytest.mark.parametrize("is_replaced", [False, True])
 def test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm(is_replaced):
     def train_phones(names, value):
         for _ in range(5):

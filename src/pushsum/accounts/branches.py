@@ -11,11 +11,12 @@ only one run of one peer may extend at a time. A branch records how much of ever
 
 The merge of two branches is their average, weighted by the step weight that each has and the other lacks. Their sum
 would overshoot, because both sides of a partition train towards the same optimum. A step that both have counts once.
+If their origins are incompatible, the merge is one of them, and lists the other's steps as discarded.
 
 All values are immutable, so a caller detects a change by identity.
 """
 
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
 from typing import Annotated
 
@@ -23,6 +24,7 @@ import numpy as np
 
 from pushsum.accounts.increments import decode_increments, encode_increments
 from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.origins import BranchOrigin, are_compatible, find_first_step, is_first_kept, subtract_labels
 from pushsum.accounts.parts import Part, decode_parts
 from pushsum.accounts.sums import Height, Heights, Identifier, WeightUnits
 from pushsum.accounts.value_grid import ValueGrid, round_values
@@ -47,8 +49,9 @@ class BranchHead:
 @dataclass(frozen=True, slots=True)
 class ChainTotal:
     height: Height = 0
-    # The step weight of all blocks up to `height`.
+    # The step weight of all blocks up to `height` that are not discarded, and the sum of their author counts.
     weight_units: WeightUnits = 0
+    step_count: Height = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -87,6 +90,14 @@ class BranchHeader:
     divisor: Divisor = 1.0
     # From `compression.rows.update_statistics`. Empty until a block is compressed.
     row_statistics: bytes = b""
+    # None if the branch continues the model of an earlier release.
+    origin: BranchOrigin | None = None
+    # The labels of `manifest` that were trained from an incompatible origin, and do not count.
+    discarded: Manifest = field(default_factory=Manifest)
+
+    @property
+    def step_count(self) -> int:
+        return sum(each.step_count for each in self.totals.values())
 
     def has_block(self, chain_id: int, height: int) -> bool:
         return chain_id in self.totals and self.totals[chain_id].height >= height
@@ -122,6 +133,15 @@ class Progress:
     @property
     def manifest(self) -> Manifest:
         return self.merged.header.manifest if self.merged else Manifest()
+
+    @property
+    def origin(self) -> BranchOrigin | None:
+        return self.merged.header.origin if self.merged else None
+
+    @property
+    def origin_digest(self) -> int:
+        """The `UploadKind.model_digest` of steps on this replica's model."""
+        return self.origin.digest if self.origin else 0
 
     @cached_property
     def block_count(self) -> int:
@@ -168,16 +188,21 @@ class Progress:
             raise ProtocolError(f"{name} adds steps that its parents already have")
         if not block.manifest and (len(mass) or block.weight_units):
             raise ProtocolError(f"{name} has mass or weight, but an empty manifest")
+        step_count = total.step_count + len(block.manifest.list_author_ids())
         totals = parent.header.totals | {
-            head.chain_id: ChainTotal(head.height, total.weight_units + block.weight_units)
+            head.chain_id: ChainTotal(head.height, total.weight_units + block.weight_units, step_count)
         }
+        origin = parent.header.origin
+        if origin is not None and block.manifest and not parent.header.manifest:
+            origin = replace(origin, first_step=find_first_step(block.manifest))
         divisor = block.divisor if block.manifest else parent.header.divisor
         statistics = parent.header.row_statistics
         if projector is not None and len(mass):
             statistics = update_statistics(
                 statistics, projector.layout, projector.is_selected, mass, divisor, row_weights
             )
-        header = BranchHeader(head, totals, _add_steps(parent.header.manifest, block.manifest), divisor, statistics)
+        manifest = _add_steps(parent.header.manifest, block.manifest)
+        header = BranchHeader(head, totals, manifest, divisor, statistics, origin, parent.header.discarded)
         values = parent.values
         if len(mass):
             values = _add_mass(values, mass, block.divisor)
@@ -203,6 +228,26 @@ def _add_steps(manifest: Manifest, added: Manifest) -> Manifest:
 
 
 def _merge_branches(first: Branch, second: Branch) -> Branch:
+    first_origin, second_origin = first.header.origin, second.header.origin
+    if first_origin is None or second_origin is None or are_compatible(first_origin, second_origin):
+        return _average_branches(first, second)
+    if is_first_kept(first_origin, first.header.step_count, second_origin, second.header.step_count):
+        return _discard_branch(first, second.header)
+    return _discard_branch(second, first.header)
+
+
+def _discard_branch(kept: Branch, other: BranchHeader) -> Branch:
+    """Return `kept` with the heights and labels of `other`, so that it replaces that, and no step is retried."""
+    header, totals = kept.header, dict(kept.header.totals)
+    for chain_id, total in other.totals.items():
+        if not header.has_block(chain_id, total.height):
+            totals[chain_id] = replace(totals.get(chain_id, ChainTotal()), height=total.height)
+    discarded = header.discarded | subtract_labels(other.manifest, header.manifest)
+    header = replace(header, totals=totals, manifest=header.manifest | other.manifest, discarded=discarded)
+    return Branch(header, kept.values)
+
+
+def _average_branches(first: Branch, second: Branch) -> Branch:
     totals = dict(first.header.totals)
     for chain_id, total in second.header.totals.items():
         if total.height > totals.get(chain_id, ChainTotal()).height:
@@ -215,7 +260,13 @@ def _merge_branches(first: Branch, second: Branch) -> Branch:
     fraction = second_units / (first_units + second_units) if first_units + second_units else 0.5
     values = first.values.astype(np.float64) * (1 - fraction) + second.values.astype(np.float64) * fraction
     heavier = second.header if fraction > 0.5 else first.header
-    header = replace(heavier, totals=totals, manifest=first.header.manifest | second.header.manifest)
+    headers, discarded = (first.header, second.header), first.header.discarded | second.header.discarded
+    for each in headers if discarded else ():
+        discarded = subtract_labels(discarded, subtract_labels(each.manifest, each.discarded))
+    origins = [each.origin for each in headers if each.origin is not None]
+    origin = min(origins, key=lambda each: (each.first_step, each.digest)) if len(origins) == len(headers) else None
+    manifest = first.header.manifest | second.header.manifest
+    header = replace(heavier, totals=totals, manifest=manifest, origin=origin, discarded=discarded)
     return Branch(header, _round_like(values, first.values))
 
 

@@ -8,6 +8,7 @@ from pushsum.accounts.account import AccountHeader, AccountSet, Block
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
 from pushsum.accounts.joins import Join, decode_joins
+from pushsum.accounts.origins import BranchOrigin, are_compatible
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.sums import (
@@ -291,6 +292,7 @@ def _apply_step_record(
         case BranchInstalled(_, header, data, divisors):
             dtype = np.dtype(state.schema.estimate_dtype)
             values = decode_branch_values(data, stripe.bounds, dtype) if data else state.compute_origin(index)
+            header = header if data else replace(header, origin=BranchOrigin.from_values(values))
             installed = progress.install_branch(Branch(header, values))
             # It does not show which rows of the remainder went with a step, and none may be sent twice.
             if installed.count_labels(state.peer_id) > progress.count_labels(state.peer_id):
@@ -309,6 +311,8 @@ def _set_progress(
 ) -> None:
     """Replace the stripe's progress, whose branch `chain_id` is new."""
     header, log = progress.branches[chain_id].header, state.step_logs[index]
+    if not are_compatible(_find_origin(state, index), progress.origin):
+        log = log.record_origin_change()
     state.progress[index] = progress
     state.is_forked |= header.manifest.get_stop(state.peer_id) > log.issued_label
     if not is_own and any(header.has_block(*each) for each in log.unreplicated.items()):
@@ -318,6 +322,13 @@ def _set_progress(
     state.step_logs[index] = log.drop_published(header.manifest, divisors, own_head)
     state.accounts[index] = state.accounts[index].drop_model_masses()
     state.logs[index] = state.logs[index].drop_join_remainder()
+
+
+def _find_origin(state: ReplicaState, index: int) -> BranchOrigin | None:
+    """Return the origin of the model that the stripe serves, which until it has a branch is that model itself."""
+    if state.progress[index].branches:
+        return state.progress[index].origin
+    return BranchOrigin.from_values(state.compute_origin(index, state.find_provisional_total(index)))
 
 
 def _add_contribution(state: ReplicaState, record: ContributionAdded) -> None:

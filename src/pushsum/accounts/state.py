@@ -97,9 +97,16 @@ class ReplicaState:
         mass = add_masses(mass, shared.compute_mass()) if shared else mass
         return add_masses(base, self.divide_mass(stripe_index, total, mass))
 
-    def compute_origin(self, stripe_index: int) -> Array:
-        """Return the values with which the stripe's first branch would start."""
-        model = self.compute_model(stripe_index, self.accounts[stripe_index].compute_total())
+    def find_provisional_total(self, stripe_index: int) -> Sum | None:
+        """Return this peer's join, if it stands in for the accounts because no join counts yet."""
+        if self.get_weight_units(stripe_index) or self.progress[stripe_index].branches:
+            return None
+        joins = (entry for entry in self.logs[stripe_index].entries if entry.weight_units)
+        return next((entry.decode_sum(self.stripes[stripe_index].bounds) for entry in joins), None)
+
+    def compute_origin(self, stripe_index: int, total: Sum | None = None) -> Array:
+        """Return the values with which the stripe's first branch would start, by default from the accounts."""
+        model = self.compute_model(stripe_index, total or self.accounts[stripe_index].compute_total())
         return convert_to_estimate(model, self.stripes[stripe_index].size, self.schema.estimate_dtype)
 
     def compute_average(self, stripe_index: int, total: Sum | None = None) -> Array:

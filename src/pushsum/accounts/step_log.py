@@ -49,6 +49,8 @@ class StepEntry:
     rms: tuple[float, ...] = ()
     # No upload of a lent entry has rows of the remainder, since the steps that pass it do.
     is_lent: bool = False
+    # Its origin is incompatible with the replica's present one, so it is dropped like a stale step.
+    has_other_origin: bool = False
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""
@@ -92,6 +94,8 @@ class StepLog:
     remainder: Array = field(default_factory=create_zero_mass)
     # The `base_block_count` of the last step.
     last_step_block_count: int = 0
+    # How often a branch with an incompatible origin has replaced the stripe's model.
+    origin_change_count: int = 0
 
     def add_entry(self, entry: StepEntry, bounds: Bounds) -> "StepLog":
         entries, entry = self.entries, replace(entry, start=self.issued_label)
@@ -158,6 +162,11 @@ class StepLog:
     def drop_stale_remainder(self, block_count: int) -> "StepLog":
         is_stale = len(self.remainder) and block_count - self.last_step_block_count > MAX_REMAINDER_AGE_BLOCKS
         return replace(self, remainder=create_zero_mass()) if is_stale else self
+
+    def record_origin_change(self) -> "StepLog":
+        entries = tuple(replace(entry, has_other_origin=True) for entry in self.entries)
+        count = self.origin_change_count + 1
+        return replace(self, entries=entries, remainder=create_zero_mass(), origin_change_count=count)
 
     def lend_oldest(self) -> "StepLog":
         return replace(self, entries=(replace(self.entries[0], is_lent=True), *self.entries[1:]))

@@ -209,8 +209,8 @@ def _group_by_kind(offers: Sequence[EntryOffer], min_count: int) -> dict[UploadK
         if not (offer.kind.needs_full_batch and offer.kind.doubted_ids):
             groups.setdefault(offer.kind, []).append(offer)
     # Trainers differ in whether they wait for a full batch. Those that do need the others to fill it.
-    held = groups.get(UploadKind(Lane.STEP, needs_full_batch=True), [])
-    others = groups.get(UploadKind(Lane.STEP), [])
+    step_kind = next((kind for kind in groups if kind.lane is Lane.STEP), UploadKind(Lane.STEP))
+    held, others = (groups.get(replace(step_kind, needs_full_batch=each), []) for each in (True, False))
     if held and len(held) + len(fast := [each for each in others if not each.is_slow]) >= min_count:
         held += fast
         others[:] = [each for each in others if each.is_slow]

@@ -1,6 +1,7 @@
 """The receipts that make updates idempotent, in bounded detail and for an unbounded time."""
 
-from dataclasses import dataclass, field
+from bisect import bisect_right
+from dataclasses import dataclass, field, replace
 
 import numpy as np
 import xxhash
@@ -17,6 +18,16 @@ def _hash_update_id(update_id: str) -> np.uint64:
     return np.uint64(xxhash.xxh3_64_intdigest(update_id.encode("utf-8", "surrogatepass")))
 
 
+@dataclass(frozen=True, slots=True)
+class _StepRange:
+    """Consecutive updates that are steps, and have consecutive labels."""
+
+    first_index: int
+    count: int
+    author_id: int
+    first_label: int
+
+
 @dataclass(slots=True)
 class Receipts:
     recent: dict[str, Receipt] = field(default_factory=dict)
@@ -24,6 +35,8 @@ class Receipts:
     expired_hashes: NDArray[np.uint64] = field(default_factory=lambda: np.empty(0, np.uint64))
     # The recent ids that a query gave with an unescaped "+", by the id that a form encoder would have meant.
     form_ids: dict[str, str] = field(default_factory=dict)
+    # Ascending. They have the steps among `recent`.
+    step_ranges: list[_StepRange] = field(default_factory=list)
 
     @property
     def count(self) -> int:
@@ -36,6 +49,23 @@ class Receipts:
             hashes = np.array([_hash_update_id(self.recent.pop(update_id).update_id) for update_id in oldest])
             self.expired_hashes = np.sort(np.concatenate([self.expired_hashes, hashes]), kind="stable")
             self.form_ids = {key: update_id for key, update_id in self.form_ids.items() if update_id in self.recent}
+            first_index = len(self.expired_hashes) + 1
+            self.step_ranges = [each for each in self.step_ranges if each.first_index + each.count > first_index]
+
+    def add_step_label(self, author_id: int, label: int) -> None:
+        """Record that the next receipt is that of the step with `label`."""
+        if self.find_step_label(self.count) == (author_id, label - 1):
+            self.step_ranges[-1] = replace(self.step_ranges[-1], count=self.step_ranges[-1].count + 1)
+        else:
+            self.step_ranges.append(_StepRange(self.count + 1, 1, author_id, label))
+
+    def find_step_label(self, update_index: int) -> tuple[int, int] | None:
+        """Return the author id and the label of that update, if it is a step."""
+        if not (range_count := bisect_right(self.step_ranges, update_index, key=lambda each: each.first_index)):
+            return None
+        steps = self.step_ranges[range_count - 1]
+        offset = update_index - steps.first_index
+        return (steps.author_id, steps.first_label + offset) if offset < steps.count else None
 
     def has_expired(self, update_id: str) -> bool:
         digest = _hash_update_id(update_id)

@@ -237,7 +237,7 @@ class ShareCore:
             scale = node.engine.steps.save_step(
                 delta, update_index, step_weight, compress=compress and not node.engine.is_alone
             )
-            node.writer.write_record(StepPending(update_id, step_weight))
+            node.writer.write_record(StepPending(update_id, step_weight, node.engine.steps.last_label))
         else:
             node.engine.save_update(delta, update_index)
         receipt = Receipt(update_id, update_index, self._clock.round_index, scale, digest, self.state.generation_number)
@@ -335,8 +335,10 @@ class ShareCore:
         self.state.pending_join = self.state.checkpoint = None
 
     def _add_finality(self, receipt: Receipt) -> Receipt:
-        is_retained = receipt.generation == self.state.generation_number and receipt.scale != 0
         index = receipt.update_index
+        if (label := self.state.receipts.find_step_label(index)) is not None:
+            receipt = replace(receipt, scale=receipt.scale * self.node.engine.steps.compute_kept_fraction(*label))
+        is_retained = receipt.generation == self.state.generation_number and receipt.scale != 0
         is_final = self.node.engine.is_update_final(index) and not self.node.upgrade.is_update_open(index)
         return replace(receipt, is_final=is_retained and is_final)
 

@@ -144,6 +144,8 @@ class ReceiptIssued:
 class StepPending:
     update_id: str
     step_weight: float
+    # The author id and the stop of the step.
+    label: tuple[int, int]
 
 
 @dataclass(frozen=True, slots=True)
@@ -233,7 +235,8 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
             state.receipts.add(receipt)
             if form_id is not None:
                 state.receipts.form_ids[form_id] = receipt.update_id
-        case StepPending(update_id, step_weight):
+        case StepPending(update_id, step_weight, label):
+            state.receipts.add_step_label(*label)
             state.pending_steps[update_id] = step_weight
         case StepSettled(update_id, scale):
             del state.pending_steps[update_id]

@@ -92,6 +92,7 @@ def build_status(node: ShareNode) -> Status:
         is_waiting_for_batch=engine.is_waiting_for_batch,
         trainer_count=engine.trainer_count,
         has_trained=engine.has_trained,
+        origin_change_count=engine.steps.origin_change_count,
         generation=state.generation_number,
         pending_generation=node.pending_generation_number,
         settings_version=overlay.handshake.settings_version,

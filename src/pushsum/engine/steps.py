@@ -33,6 +33,25 @@ class Steps:
         self._activity = activity
         self._min_label = min_label
 
+    @property
+    def origin_change_count(self) -> int:
+        return sum(log.origin_change_count for log in self._context.state.step_logs)
+
+    @property
+    def last_label(self) -> tuple[int, int]:
+        """The author id and the stop of the step that was saved last, which are equal in all stripes."""
+        return self._context.state.peer_id, self._context.state.step_logs[0].issued_label
+
+    def compute_kept_fraction(self, author_id: int, stop: int) -> float:
+        """Return the fraction of the model's values in which no merge has discarded the step with that label."""
+        state = self._context.state
+        discarded_size = sum(
+            stripe.size
+            for stripe, progress in zip(state.stripes, state.progress, strict=True)
+            if progress.merged and progress.merged.header.discarded.count_labels(author_id, stop - 1, stop)
+        )
+        return 1 - discarded_size / state.schema.size
+
     def announce_training(self, step_weight: float) -> None:
         """Count in the divisor of other trainers' steps from now on, although this peer has yet to save one."""
         self._activity.record_announcement(self._context, step_weight)

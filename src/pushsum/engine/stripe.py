@@ -55,9 +55,4 @@ class StripeInstance:
 
     def compute_average(self) -> Array:
         """Return the estimate, which is empty for zeros. Until any join counts, that is the joined model."""
-        state, index = self._state, self.layout.index
-        if not (state.get_weight_units(index) or self.replica.progress.branches):
-            for entry in self.author.log.entries:
-                if entry.weight_units:
-                    return state.compute_average(index, entry.decode_sum(self.layout.bounds))
-        return state.compute_average(index)
+        return self._state.compute_average(self.layout.index, self._state.find_provisional_total(self.layout.index))

@@ -187,8 +187,9 @@ class Proxy:
         clock, slot = self._context.clock, hosted.body.collection
         has_slot = heartbeat.account_id == slot.account_id and heartbeat.height + SLOT_HEIGHT_COUNT <= slot.last_height
         # Its author drops a stale step, which must then not be published.
-        is_stale = slot.kind.lane is Lane.STEP and clock.now > hosted.received_at + clock.staleness_limit_s / 2
-        return is_stale or not has_slot
+        is_stale = clock.now > hosted.received_at + clock.staleness_limit_s / 2
+        is_stale |= slot.kind.model_digest != self._stripe.replica.progress.origin_digest
+        return (is_stale and slot.kind.lane is Lane.STEP) or not has_slot
 
 
 def _create_offer(hosted: Hosted) -> EntryOffer:

@@ -86,6 +86,7 @@ _DESCRIPTIONS = {
     "rounds_completed": "Rounds in which every stripe of the estimate mixed.",
     "rounds_since_mix": "Rounds since the estimate last mixed.",
     "settings_version": "The version of the signed settings that the peer uses.",
+    "origin_change_count": "How often a model with another initial model has replaced a stripe of the estimate.",
     "lent_update_index": "While a step is lent to slow trainers, the last update that is published or lent.",
     "settled_update_index": "Equal to mixed_update_index.",
     "shares_received": "Shares added.",

@@ -81,8 +81,8 @@ class StepAuthor:
         self._replica = replica
         self._activity = activity
         self._stripe = context.state.stripes[stripe_index]
-        # The heartbeat and the manifest of the last offer.
-        self._offered: tuple[Heartbeat, Manifest] | None = None
+        # The heartbeat of the last offer, and its manifest and origin digest.
+        self._offered: tuple[Heartbeat, tuple[Manifest, int]] | None = None
         self._is_slow = False
         # Those of the last step, if this run has saved it and prepared no upload since.
         self._unsent_indexes: IndexRange | None = None
@@ -167,17 +167,13 @@ class StepAuthor:
                 return None
             self._offered = None
             return offerer.create_offer(self._stripe.index, Manifest(), UploadKind(Lane.STEP), has_update=False)
-        if (
-            self._offered
-            and self._offered[0] is route.heartbeat
-            and (not entries or self._offered[1] == header.manifest)
-        ):
+        content = header.manifest, self._replica.progress.origin_digest
+        if self._offered and self._offered[0] is route.heartbeat and (not entries or self._offered[1] == content):
             return None
-        self._offered, self._is_slow = (route.heartbeat, header.manifest), offerer.is_slow
+        self._offered, self._is_slow = (route.heartbeat, content), offerer.is_slow
         step_weight = to_float(header.weight_units) if entries else self._activity.step_weight
-        kind = UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch)
         offer = offerer.create_offer(
-            self._stripe.index, header.manifest, kind, has_update=True, step_weight=step_weight
+            self._stripe.index, header.manifest, self._create_kind(), has_update=True, step_weight=step_weight
         )
         return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(combine_rms(entries)))
 
@@ -203,7 +199,7 @@ class StepAuthor:
         self._unsent_indexes = None
         if (encoded := self._compute_mass(entries, header, collection.kind.projection)) is None:
             return None
-        (mass, extent), kind = encoded, UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch)
+        (mass, extent), kind = encoded, self._create_kind()
         segments = ((np.array(combine_bounds(entries)[1]) > 0) & find_large_segments(self._stripe)).tobytes()
         terms = (Term(part, header.weight_units, mass),)
         # In pairs, the upload can be the rest of a step.
@@ -211,6 +207,10 @@ class StepAuthor:
         return Upload(
             kind, header, mass, True, lambda: all(each in self.log.entries for each in entries), terms, segments, extent
         )
+
+    def _create_kind(self) -> UploadKind:
+        digest = self._replica.progress.origin_digest
+        return UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch, model_digest=digest)
 
     def _compute_mass(
         self, entries: list[StepEntry], header: SumHeader, projection: Projection | None
@@ -263,4 +263,4 @@ class StepAuthor:
         """A step does not age while nobody trains, and a slow one may outlast many blocks that are close together."""
         later_block_count = self._replica.progress.block_count - entry.base_block_count
         is_old = not self._context.clock.is_recent(entry.saved_at)
-        return is_old and later_block_count > self._context.settings.staleness_limit_rounds
+        return entry.has_other_origin or (is_old and later_block_count > self._context.settings.staleness_limit_rounds)

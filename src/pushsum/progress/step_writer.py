@@ -6,7 +6,7 @@ from dataclasses import replace
 
 from pushsum.accounts.branches import BranchHead, StepBlock
 from pushsum.accounts.sums import Sum, SumHeader, encode_mass
-from pushsum.aggregation.collector import Collector
+from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.plan import separate_slow_offers
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
@@ -36,6 +36,7 @@ class StepWriter(Collector):
         # By peer id, least recent first: the last offer of a peer that is training, and its time.
         self._trainers: dict[int, tuple[EntryOffer, float]] = {}
         self._lent_at = self._delayed_until = -math.inf
+        self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
 
     def handle_offer(self, offer: EntryOffer) -> None:
         """Take `offer`, which with an empty manifest only says whether its author is training."""
@@ -47,6 +48,14 @@ class StepWriter(Collector):
             super().handle_offer(offer)
             if offer.kind.needs_full_batch and previous_count < self._context.settings.min_aggregation_count:
                 self._delay_overdue_round()
+
+    def take_finished(self) -> list[tuple[OpenCollection, Sum]]:
+        """Return no sum of steps on a model that another origin has replaced since their collection started."""
+        count = self._context.state.step_logs[self._stripe_index].origin_change_count
+        if count != self._origin_change_count:
+            self.cancel()
+            self._open, self._origin_change_count = [], count
+        return super().take_finished()
 
     def start_due_collections(self, *, is_alone: bool, is_draining: bool) -> None:
         if self._context.clock.is_due(self._delayed_until):
@@ -84,7 +93,8 @@ class StepWriter(Collector):
         return len(self._list_trainers())
 
     def _is_outdated(self, offer: EntryOffer) -> bool:
-        return self._replica.progress.manifest.overlaps(offer.manifest)
+        progress = self._replica.progress
+        return offer.kind.model_digest != progress.origin_digest or progress.manifest.overlaps(offer.manifest)
 
     def _split_offers(self, kind: UploadKind, offers: Sequence[EntryOffer], min_count: int) -> list[list[EntryOffer]]:
         """A fast trainer waits for slow ones only if its step could not be published otherwise."""

@@ -27,6 +27,8 @@ class Deferral:
     # The norm of any unpublished step with which the peer was cut off. That counts toward its one update.
     unpublished_norm: float = 0.0
     generation: int = 0
+    # The `Status.origin_change_count` of the model on which it was trained.
+    origin_change_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)

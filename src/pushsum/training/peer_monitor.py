@@ -112,6 +112,7 @@ class PeerMonitor:
             or status.peer_id != previous.peer_id
             or status.is_current != self.estimate.is_current
             or status.generation != self.estimate.generation
+            or status.origin_change_count != previous.origin_change_count
             or self._released_index != self._estimate_update_index
             or (has_mixed and not self.is_alone)
         )

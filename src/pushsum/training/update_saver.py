@@ -74,13 +74,15 @@ class UpdateSaver:
         self._on_update = on_update
         # That of the estimate from which the model's progress was trained.
         self.generation = monitor.estimate.generation
+        self._origin_change_count = monitor.status.origin_change_count
         self._divergence_guard = DivergenceGuard(settings, checkpoint.recent_steps)
         # The trainer's `step_count` when its progress was last submitted or discarded.
         self._origin_step_count = checkpoint.step_count
         self._deferral_id = checkpoint.deferral_id
         if checkpoint.generation != self.generation:
             self._reset_generation_state()
-        if checkpoint.deferral and checkpoint.deferral.generation != self.generation:
+        saved, model_id = checkpoint.deferral, (self.generation, self._origin_change_count)
+        if saved and (saved.generation, saved.origin_change_count) != model_id:
             checkpoint = Checkpoint()
         local_model.add_progress(checkpoint.deferred_progress)
         self._loaded_estimate: Estimate | None = monitor.estimate
@@ -118,7 +120,7 @@ class UpdateSaver:
         With `is_resuming`, the progress is an earlier run's, so its refusal is logged instead of raised.
         """
         monitor = self._monitor
-        self._follow_generation()
+        self._follow_replaced_model()
         if self._deferral and monitor.can_submit:
             self._local_model.check_model()
             self._submit_deferred_step(is_resuming=is_resuming)
@@ -143,7 +145,7 @@ class UpdateSaver:
         except (PeerUnavailableError, BudgetError):
             self.defer_interval()
             raise
-        if self._follow_generation():
+        if self._follow_replaced_model():
             return False
         if monitor.can_submit:
             return self._submit_step()
@@ -172,7 +174,7 @@ class UpdateSaver:
             return
         if self._deferral is None:
             self._deferral_id = secrets.token_hex(8)
-        deferral = self._deferral or Deferral(0, generation=self.generation)
+        deferral = self._deferral or Deferral(0, 0, 0.0, self.generation, self._origin_change_count)
         previous_norm, self._deferred_norm = self._deferred_norm, self._local_model.measure_progress()
         new_count = max(self._interrupted_interval_count, self._deferred_norm != previous_norm)
         self._interrupted_interval_count = 0
@@ -184,7 +186,12 @@ class UpdateSaver:
         if monitor.pending_step and not (unpublished_norm or monitor.is_mixing or monitor.status.is_throttled):
             unpublished_norm = compute_total_norm(monitor.pending_step.delta)
         interval_count = max(1, deferral.interval_count + new_count)
-        self._deferral = Deferral(self._get_base_round_index(), interval_count, unpublished_norm, deferral.generation)
+        self._deferral = replace(
+            deferral,
+            base_round_index=self._get_base_round_index(),
+            interval_count=interval_count,
+            unpublished_norm=unpublished_norm,
+        )
 
     def _set_base(self, round_index: int) -> None:
         self._base_round_offset = round_index - self._monitor.blocked_round_count
@@ -194,11 +201,19 @@ class UpdateSaver:
         monitor = self._monitor
         return min(self._base_round_offset + monitor.blocked_round_count, monitor.estimate.round_index)
 
-    def _follow_generation(self) -> bool:
-        """Return whether the peer is in a new generation. Its model then replaces the old one and all progress."""
-        if self._monitor.estimate.generation == self.generation:
+    def _follow_replaced_model(self) -> bool:
+        """Return whether the peer's model has a new generation or origin. It then replaces all progress too."""
+        change_count = self._monitor.status.origin_change_count
+        if self._monitor.estimate.generation != self.generation:
+            self._load_estimate(keep_progress=False)
+        elif change_count > self._origin_change_count:
+            logger.warning("discarded the local progress: the swarm has trained from another initial model")
+            self._load_estimate(keep_progress=False)
+            self._reset_generation_state()
+        else:
+            self._origin_change_count = change_count
             return False
-        self._load_estimate(keep_progress=False)
+        self._origin_change_count = change_count
         return True
 
     def _save_deferred_progress(self) -> None:

@@ -40,6 +40,7 @@ class UploadKind:
     # The entries are private, and must not enter a sum of fewer than `min_aggregation_count`.
     needs_full_batch: bool = False
     # In the lane SHARED_MODEL, the upload has no mass, and stands for the values with this digest.
+    # In the lane STEP, it is the `Progress.origin_digest` of the model on which the steps were trained.
     model_digest: Identifier = 0
     # In the lane STEP, fast trainers fill a batch of slow ones, and publish their later steps without waiting for it.
     has_lenders: bool = False

@@ -1,0 +1,85 @@
+"""The model from which a branch has trained. The average of two networks with different origins is not a trained model.
+
+See journal/bugs/W283-second-origin.md.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass
+from typing import Annotated
+
+import numpy as np
+
+from pushsum.accounts.author_log import Label
+from pushsum.accounts.manifest import Manifest, view_rows
+from pushsum.accounts.parts import Part
+from pushsum.accounts.sums import Identifier, compute_model_digest
+from pushsum.base.arrays import Array
+from pushsum.base.constraints import MaxLength
+from pushsum.codec.random_bits import generate_random_words
+
+_SKETCH_SIZE = 16
+_CHUNK_SIZE = 1 << 12
+# Averages of equal joined models differ by their rounding, which is far less. Two initializations differ by about 1.4.
+_MAX_RELATIVE_DISTANCE = 0.02
+# An older origin is kept unless the younger one has over this many times its steps.
+_MAX_STEP_COUNT_RATIO = 2
+
+
+@dataclass(frozen=True, slots=True)
+class BranchOrigin:
+    digest: Identifier
+    # Random projections of the values.
+    sketch: Annotated[tuple[float, ...], MaxLength(_SKETCH_SIZE)]
+    # The least label in the first block, and its author. A label is the wall time of its run, in all stripes alike.
+    first_step: tuple[Label, Identifier] = (0, 0)
+
+    @classmethod
+    def from_values(cls, values: Array) -> "BranchOrigin":
+        factors = (generate_random_words("origin", _CHUNK_SIZE) / 2.0**16 - 0.5) / len(values)
+        sums = np.zeros(_CHUNK_SIZE)
+        # Element-wise operations give every peer the same bits.
+        with np.errstate(under="ignore"):
+            for start in range(0, len(values), _CHUNK_SIZE):
+                chunk = values[start : start + _CHUNK_SIZE]
+                sums[: len(chunk)] += chunk * factors[: len(chunk)]
+                factors = np.roll(factors, 1)
+        while len(sums) > _SKETCH_SIZE:
+            sums = sums[::2] + sums[1::2]
+        return cls(compute_model_digest(values.data), tuple(sums.tolist()))
+
+
+def are_compatible(first: BranchOrigin | None, second: BranchOrigin | None) -> bool:
+    """Return whether branches with these origins may be averaged. That of an upgraded model is None, for unknown."""
+    if first is None or second is None:
+        return True
+    limit = _MAX_RELATIVE_DISTANCE * max(map(abs, first.sketch + second.sketch), default=0.0)
+    return all(abs(left - right) <= limit for left, right in zip(first.sketch, second.sketch, strict=False))
+
+
+def is_first_kept(first: BranchOrigin, first_step_count: int, second: BranchOrigin, second_step_count: int) -> bool:
+    """Choose one of two incompatible origins. Weights play no part, so a heavy newcomer has no advantage.
+
+    Age alone would let one early trial, or one wrong clock, erase any amount of training. Step counts alone would let
+    the stripes choose differently between two sides that have trained equally long.
+    """
+    if (first.first_step, first.digest) <= (second.first_step, second.digest):
+        return second_step_count <= _MAX_STEP_COUNT_RATIO * first_step_count
+    return first_step_count > _MAX_STEP_COUNT_RATIO * second_step_count
+
+
+def find_first_step(manifest: Manifest) -> tuple[int, int]:
+    return min((stop, author_id) for author_id, _, stop in view_rows(manifest.touched.data).tolist())
+
+
+def subtract_labels(manifest: Manifest, removed: Manifest) -> Manifest:
+    """Return the labels that `manifest` has, and of which `removed` has no unit."""
+    removed_ranges, parts = defaultdict(list), []
+    for author_id, start, stop in view_rows(removed.touched.data).tolist():
+        removed_ranges[author_id].append((start, stop))
+    for author_id, start, stop in view_rows(manifest.touched.data).tolist():
+        kept_start = start
+        for removed_start, removed_stop in (*removed_ranges[author_id], (stop, stop)):
+            if kept_start < min(removed_start, stop):
+                parts.append(Part(author_id, kept_start, min(removed_start, stop)))
+            kept_start = max(kept_start, removed_stop)
+    return Manifest.from_parts(parts)

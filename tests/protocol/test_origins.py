@@ -1,0 +1,155 @@
+"""Two sets of phones that have trained from different models, while no host knew of both."""
+
+import numpy as np
+import pytest
+
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.origins import BranchOrigin, are_compatible, subtract_labels
+from pushsum.accounts.parts import Part
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    create_swarm,
+    restart_peer,
+)
+from tests.training.simulated_peer import Phone
+
+OLD_NAMES, NEW_NAMES = "ab", "xy"
+
+
+def create_old_swarm(names, **settings):
+    return create_swarm(names, workload=FixedWorkload({"w": np.ones(64)}), min_cohort_count=1, **settings)
+
+
+def submit_step(swarm, name, value):
+    return swarm.submit_update(name, {"w": np.full(64, value)}, as_step=True).update_id
+
+
+def train_peers(swarm, names, step_count, value=1.0):
+    """Return the name and the update id of each step."""
+    steps = []
+    for _ in range(step_count):
+        steps += [(name, submit_step(swarm, name, value)) for name in names]
+        swarm.run_rounds(3)
+    return steps
+
+
+def assert_model_becomes(swarm, expected_value):
+    swarm.run_rounds(40)
+    for estimate in (device.get_estimate() for device in swarm.list_running()):
+        assert estimate.is_current
+        assert estimate.tensors["w"] == pytest.approx(expected_value, rel=1e-3)
+
+
+def list_scales(swarm, steps):
+    return [swarm.devices[name].get_receipt(update_id).scale for name, update_id in steps]
+
+
+def create_sides(old_step_count, new_step_count, *, mixing="auto", new_model=-50.0, new_weight=1.0):
+    """Return a swarm whose old side has trained from 1 and is cut off from the new one, and the steps of both."""
+    swarm = create_old_swarm(OLD_NAMES, mixing=mixing)
+    old_steps = train_peers(swarm, OLD_NAMES, old_step_count)
+    swarm.network.set_partition(set(OLD_NAMES))
+    for name in NEW_NAMES:
+        add_peer(swarm, name, new_model, seeds=[each for each in "ax" if each != name], weight=new_weight)
+    swarm.run_rounds(10)
+    return swarm, old_steps, train_peers(swarm, NEW_NAMES, new_step_count)
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+@pytest.mark.parametrize("new_weight", [1.0, 1e6])
+@pytest.mark.parametrize("new_step_count", [1, 5])
+def test_newcomers_do_not_move_the_trained_model_whatever_their_weight(mixing, new_weight, new_step_count):
+    swarm, old_steps, new_steps = create_sides(4, new_step_count, mixing=mixing, new_weight=new_weight)
+    assert all(list_scales(swarm, new_steps))
+    swarm.network.heal()
+    assert_model_becomes(swarm, 5.0)
+    restart_peer(swarm, "x")
+    assert all(list_scales(swarm, old_steps)) and not any(list_scales(swarm, new_steps))
+    assert [bool(each.get_status().origin_change_count) for each in swarm.devices.values()] == [0, 0, 1, 1]
+    assert all(list_scales(swarm, train_peers(swarm, "xy", 1, 0.0)))
+
+
+def test_an_early_trial_does_not_erase_the_training_of_the_swarm():
+    swarm, old_steps, new_steps = create_sides(1, 4)
+    swarm.network.heal()
+    assert_model_becomes(swarm, -46.0)
+    assert not any(list_scales(swarm, old_steps)) and all(list_scales(swarm, new_steps))
+
+
+def test_sides_whose_origins_differ_only_slightly_are_averaged():
+    swarm, old_steps, new_steps = create_sides(1, 3, new_model=1.004)
+    swarm.network.heal()
+    assert_model_becomes(swarm, (1 * 2.0 + 3 * 4.004) / 4)
+    assert all(list_scales(swarm, old_steps + new_steps))
+
+
+def test_training_that_an_outdated_copy_has_lost_returns_with_a_recent_one():
+    swarm = create_old_swarm("abc")
+    old_steps = train_peers(swarm, "abc", 1)
+    swarm.devices["a"].stop()
+    swarm.run_rounds(5)
+    old_steps += train_peers(swarm, "bc", 6)
+    expected = swarm.devices["b"].get_estimate().tensors["w"].flat[0]
+    for name in "bc":
+        swarm.devices[name].stop()
+    for name in NEW_NAMES:
+        add_peer(swarm, name, -50.0, seeds=[each for each in "ax" if each != name])
+    swarm.run_rounds(10)
+    new_steps = train_peers(swarm, NEW_NAMES, 4)
+    swarm.devices["a"].start()
+    assert_model_becomes(swarm, -46.0)
+    assert list_scales(swarm, old_steps[:1]) == [0]
+    for name in "bc":
+        swarm.devices[name].start()
+    assert_model_becomes(swarm, expected)
+    assert all(list_scales(swarm, old_steps)) and not any(list_scales(swarm, new_steps))
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+def test_no_step_on_the_discarded_model_counts_if_trainers_continue_through_the_heal(monkeypatch, mixing):
+    """A step goes half the way to the optimum, so one from the discarded model would overshoot it."""
+    swarm, _, _ = create_sides(40, 0, mixing=mixing, new_model=-1e6, new_weight=1e6)
+    phones = [Phone(monkeypatch, swarm, name) for name in NEW_NAMES]
+    threads = [
+        phone.start_training(41.0, 70, rate=0.01, duration_rounds=duration_rounds)
+        for phone, duration_rounds in zip(phones, (0.7, 2.3), strict=True)
+    ]
+    swarm.run_rounds(6)
+    swarm.network.heal()
+    while not all(thread.future.done() for thread in threads):
+        swarm.run_rounds(0.5)
+        assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(41.0, rel=0.01)
+    assert all(phone.model["w"] == pytest.approx(41.0, rel=0.01) for phone in phones)
+
+
+@pytest.mark.parametrize(("model", "expected"), [(-50.0, 3.0), (1.0, 4.0)])
+def test_a_step_from_before_the_first_contact_counts_only_on_the_model_of_the_swarm(model, expected):
+    swarm = create_old_swarm(OLD_NAMES)
+    train_peers(swarm, OLD_NAMES, 2)
+    swarm.run_rounds(25)
+    add_peer(swarm, "late", model)
+    update_id = submit_step(swarm, "late", 1.0)
+    swarm.run_rounds(10)
+    assert_model_becomes(swarm, expected)
+    assert bool(swarm.devices["late"].get_receipt(update_id).scale) == (model == 1.0)
+
+
+@pytest.mark.parametrize("size", [1, 7, 5000, 100_000])
+@pytest.mark.parametrize("scale", [1e-30, 1.0, 1e300])
+def test_rounding_keeps_an_origin_compatible_and_another_initialization_does_not(size, scale):
+    values, noise = scale * np.random.default_rng(size).normal(size=(2, size))
+    origin = BranchOrigin.from_values(values)
+    assert are_compatible(origin, BranchOrigin.from_values(values + 1e-3 * noise))
+    assert not are_compatible(origin, BranchOrigin.from_values(noise))
+
+
+def test_subtracting_labels_equals_the_difference_of_sets():
+    rng = np.random.default_rng(0)
+
+    def build_manifest(labels):
+        return Manifest.from_parts(Part(author_id, label, label + 1) for author_id, label in labels)
+
+    for _ in range(100):
+        first, second = ({tuple(each) for each in rng.integers((3, 12), size=(20, 2)).tolist()} for _ in range(2))
+        assert subtract_labels(build_manifest(first), build_manifest(second)) == build_manifest(first - second)
