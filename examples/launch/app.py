@@ -8,6 +8,8 @@ import pushsum
 
 TRUE_WEIGHTS = np.linspace(-1, 1, 16, dtype=np.float32)
 _EXAMPLE_COUNT = 200
+# The limit in each phone's certificate. A tighter one would leave a faulty phone less of the average.
+MAX_WEIGHT = 100 * _EXAMPLE_COUNT
 
 
 def create_model():
@@ -29,11 +31,11 @@ def run_job(name, seeds, *, is_faulty):
     inputs, targets = create_examples(list(name.encode()))
 
     def train_round(model, context):
-        # The fault inverts and scales the labels, and inflates the example count, so it dominates the average.
+        # The fault inverts and scales the labels, and inflates the example count as far as the certificate allows.
         errors = inputs @ model["weights"] - targets * (-4 if is_faulty else 1)
         model["weights"] -= 0.1 * inputs.T @ errors / _EXAMPLE_COUNT
         context.record_metric("training_loss", np.mean(errors**2), _EXAMPLE_COUNT)
-        return _EXAMPLE_COUNT * (1000 if is_faulty else 1)
+        return MAX_WEIGHT if is_faulty else _EXAMPLE_COUNT
 
     options = {"credentials": f"{name}.credentials", "seeds": seeds, "listen": None, "weight": _EXAMPLE_COUNT}
     return pushsum.run_training_job(f"{name}-data", create_model(), train_round, max_round_count=2, **options)

@@ -15,7 +15,7 @@ import sys
 import time
 from pathlib import Path
 
-from app import create_model
+from app import MAX_WEIGHT, create_model
 
 from pushsum.tensors.safetensors_io import write_safetensors
 
@@ -67,7 +67,8 @@ def start_swarm(stack):
     """Enroll all devices, start the seeds and the operator's peers, and return the options that name the seeds."""
     # Rounds are short for the example, so the staleness limit is raised with them.
     run_command("init", "swarm", "--round-period-s=0.1", "--staleness-limit-rounds=4000", "--metrics-window-s=1")
-    run_command("enroll", "swarm", "watcher", *SEED_NAMES, *PEER_NAMES, *PHONE_NAMES)
+    run_command("enroll", "swarm", "watcher", *SEED_NAMES, *PEER_NAMES)
+    run_command("enroll", "swarm", *PHONE_NAMES, "--steps-only", f"--max-weight={MAX_WEIGHT}")
     seed_options = []
     for name in SEED_NAMES:
         options = f"--credentials={name}.credentials", "--listen=127.0.0.1:0", *seed_options

@@ -20,6 +20,7 @@ from pushsum.errors import (
 )
 
 if TYPE_CHECKING:
+    from pushsum.base.device_limits import DeviceLimits as DeviceLimits
     from pushsum.fleet.signed_settings import SignedSettings as SignedSettings
     from pushsum.health import Health as Health
     from pushsum.health import describe_health as describe_health
@@ -69,6 +70,7 @@ _OPTIONAL_MODULES = {
 _LAZY_MODULES = {
     "Budget": "pushsum.peer.run_budget",
     "Client": "pushsum.peer.client",
+    "DeviceLimits": "pushsum.base.device_limits",
     "Peer": "pushsum.peer.peer",
     "PeerInterface": "pushsum.peer.interface",
     "RoundContext": "pushsum.training.job_round",
@@ -93,6 +95,7 @@ __all__ = [
     "BudgetError",
     "CorruptDataError",
     "CredentialsError",
+    "DeviceLimits",
     "DirectoryInUseError",
     "GenerationMismatchError",
     "InvalidInputError",

@@ -135,6 +135,9 @@ class Status:
     lent_update_index: int = 0
     # How often, over all stripes, a model that was trained from another initial model has replaced the estimate.
     origin_change_count: int = 0
+    # The limits in its certificate: the greatest joined weight and step weight, and whether it may submit only steps.
+    max_weight: float | None = None
+    is_steps_only: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -21,6 +21,7 @@ from pushsum.base.contacts import Contact
 from pushsum.codec.masked_sums import REFINEMENT_PRIMES, MaskedSum, plan_format
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
+from pushsum.roster.limit_checks import check_upload
 from pushsum.rpc.calls import Call
 from pushsum.wire.messages.batches import MaskPlan, MassRequest, MemberReply, MemberRequest, Refinement
 from pushsum.wire.messages.collections import Collection
@@ -113,7 +114,7 @@ class BatchTask:
     def _form_ring(self) -> tuple[list[tuple[Contact, MemberReply]], bytes | None]:
         """Return the members whose uploads can be added, and the format of their masks unless they have none."""
         ring, header = [], SumHeader()
-        for call in filter(self._is_connected, self._calls):
+        for call in filter(self._is_permitted, filter(self._is_connected, self._calls)):
             # Two copies of a disk can offer the same entry.
             if isinstance(call.reply, MemberReply) and not call.reply.header.manifest.overlaps(header.manifest):
                 ring.append((call.contact, call.reply))
@@ -131,6 +132,19 @@ class BatchTask:
         context = self._context
         is_local = call.contact.peer_id == context.state.peer_id
         return is_local or context.connections.get_by_contact(call.contact) is not None
+
+    def _is_permitted(self, call: Call[CallBody]) -> bool:
+        """Return whether the member's certificate allows the header in its reply. If not, close its connection."""
+        member, reply = self._context.connections.get_by_contact(call.contact), call.reply
+        try:
+            if member is not None and isinstance(reply, MemberReply):
+                lane, header = self._collection.kind.lane, reply.header
+                weight_units = max(header.weight_units, header.author_weight_units)
+                check_upload(member, lane, header.manifest, weight_units, has_update=reply.has_update)
+        except ProtocolError as error:
+            self._context.refuse_peer(call.contact, error)
+            return False
+        return True
 
     def _plan_masks(self, ring: Sequence[tuple[Contact, MemberReply]]) -> bytes | None:
         """Return the format for `ring`, or None if there is none or an extent is malformed."""

@@ -73,6 +73,7 @@ class ShareNode:
     ) -> None:
         self.writer = writer
         self.settings = settings
+        self.limits = config.limits
         self.clock = clock
         self.rng = rng
         self.counters: Counter[str] = Counter()
@@ -88,6 +89,7 @@ class ShareNode:
         self.metrics.recorder.restore_ids(self.state.metric_ids)
         # A new id, new settings or a new generation replace it, so other components must not keep a reference.
         self.engine = self._create_engine(is_copy=is_copied_directory(writer) or self.state.replica.is_forked)
+        self.engine.steps.apply_limits(self.limits)
         renew_identity(writer, rng)
         self.save_clock()
         if writer.is_exhausted:

@@ -8,6 +8,7 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.base.arrays import Array, Buffer
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.base.phases import Throttle
 from pushsum.base.weights import to_float
@@ -154,9 +155,12 @@ class ShareCore:
         remote_port: int = 0,
         local_address: str | None = None,
         remote_name: str = "",
+        remote_limits: DeviceLimits = NO_LIMITS,
     ) -> None:
         node = self._set_time(now)
-        connection = node.overlay.handle_connected(connection_id, remote_host, remote_port, local_address, remote_name)
+        connection = node.overlay.handle_connected(
+            connection_id, remote_host, remote_port, local_address, remote_name, remote_limits
+        )
         if connection is not None and node.is_offline:
             node.overlay.connections.close(connection)
         elif connection is not None:
@@ -229,11 +233,12 @@ class ShareCore:
             )
         if node.phase is not Phase.ACTIVE:
             raise PeerStateError(f"the peer takes no updates while it is {self.phase}")
+        step_weight = to_float(self.state.joined_weight) if step_weight is None else float(step_weight)
+        node.limits.check_contribution("the update", step_weight * as_step, has_plain_update=not as_step)
         self._check_staleness(base_round_index, generation)
         update_checks.check_update_norm(delta, self.settings)
         update_index, scale = receipts.count + 1, 1.0
         if as_step:
-            step_weight = to_float(self.state.joined_weight) if step_weight is None else float(step_weight)
             scale = node.engine.steps.save_step(
                 delta, update_index, step_weight, compress=compress and not node.engine.is_alone
             )
@@ -248,6 +253,7 @@ class ShareCore:
         return receipt
 
     def announce_step_weight(self, step_weight: float, now: float) -> None:
+        self.node.limits.check_contribution("step_weight", step_weight)
         self._set_time(now).engine.steps.announce_training(step_weight)
 
     def get_receipt(self, update_id: str) -> Receipt | None:

@@ -93,6 +93,8 @@ def build_status(node: ShareNode) -> Status:
         trainer_count=engine.trainer_count,
         has_trained=engine.has_trained,
         origin_change_count=engine.steps.origin_change_count,
+        max_weight=node.limits.max_weight,
+        is_steps_only=node.limits.is_steps_only,
         generation=state.generation_number,
         pending_generation=node.pending_generation_number,
         settings_version=overlay.handshake.settings_version,

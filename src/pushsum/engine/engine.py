@@ -47,6 +47,7 @@ from pushsum.replication.witnesses import Witnesses
 from pushsum.roster.context import Context
 from pushsum.roster.isolation import Isolation
 from pushsum.roster.join_gossip import JoinGossip
+from pushsum.roster.limit_checks import check_joins, check_offer
 from pushsum.roster.neighbors import Neighbors
 from pushsum.rpc.calls import Request
 from pushsum.settings import SwarmSettings
@@ -308,9 +309,11 @@ class Engine:
             case Renewal():
                 self._reporter.handle_renewal(connection, message)
             case JoinList():
-                self._joins.merge_joins(decode_joins(message.data))
+                check_joins(connection, joins := decode_joins(message.data))
+                self._joins.merge_joins(joins)
             case OfferList():
                 for offer, hop_count in message.offers:
+                    check_offer(connection, offer)
                     author = self._context.resolve_contact(offer.author, connection.contact.peer_id)
                     self._offers.route_offer(replace(offer, author=author), hop_count + 1)
             case _:

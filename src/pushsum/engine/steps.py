@@ -7,6 +7,7 @@ import numpy as np
 
 from pushsum.accounts.joins import MAX_JOIN_VERSION
 from pushsum.base.arrays import Array, Float64Array
+from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.weights import to_units
 from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
@@ -52,6 +53,15 @@ class Steps:
         )
         return 1 - discarded_size / state.schema.size
 
+    def apply_limits(self, limits: DeviceLimits) -> None:
+        """Drop the steps that exceed `limits`, and lower the recorded step weight. A renewal can have changed those."""
+        state = self._context.state
+        for author in (stripe.step_author for stripe in self._stripes):
+            while any(limits.find_violation(entry.weight_units) for entry in author.log.entries):
+                author.drop_oldest_step("stale_steps_dropped")
+        if (join := state.joins.get(state.join_id)) and limits.max_weight and join.step_weight > limits.max_weight:
+            self._record_step_weight(limits.max_weight)
+
     def announce_training(self, step_weight: float) -> None:
         """Count in the divisor of other trainers' steps from now on, although this peer has yet to save one."""
         self._activity.record_announcement(self._context, step_weight)
@@ -78,8 +88,7 @@ class Steps:
         self._activity.record_step(context, step_weight)
         join = state.joins[state.join_id]
         if not step_weight / _MAX_STEP_WEIGHT_RATIO <= join.step_weight <= step_weight * _MAX_STEP_WEIGHT_RATIO:
-            version = min(join.version + 2, MAX_JOIN_VERSION - 1)
-            self._joins.merge_joins({state.join_id: replace(join, version=version, step_weight=step_weight)})
+            self._record_step_weight(step_weight)
         context.clock.schedule(context.clock.now)
         divisors = [each.merged.header.divisor if each.merged else 0.0 for each in state.progress]
         return self._compute_scale(step_weight, [1 / max(step_weight, each) for each in divisors])
@@ -99,6 +108,11 @@ class Steps:
         """Return the index up to which each of this disk's `update_count` updates is published or lent."""
         indexes = (each.find_first_unpublished(has_lent_steps=False) for each in self._stripes)
         return max(0, min((each - 1 for each in indexes if each is not None), default=update_count))
+
+    def _record_step_weight(self, step_weight: float) -> None:
+        join = self._context.state.joins[join_id := self._context.state.join_id]
+        version = min(join.version + 2, MAX_JOIN_VERSION - 1)
+        self._joins.merge_joins({join_id: replace(join, version=version, step_weight=step_weight)})
 
     def _predict_upload_rms(self, rms: Float64Array, step_weight: float) -> tuple[float, ...]:
         """Return `StepEntry.rms` for all tensors of a step with `rms`, or nothing if it cannot be compressed."""

@@ -4,6 +4,7 @@ A swarm directory holds `swarm.toml` (editable settings), `authority.pem` (the k
 the last signed document of each kind, and `devices/NAME` with the serial number of every certificate issued to that
 name. A serial number is saved before its certificate, so every certificate that exists can be revoked. `keys/HASH`
 names the device of each certified public key, so that a revoked key cannot return under another name.
+`limits/NAME` has the limits in the device's last certificate, if it has any, so that a renewal keeps them.
 """
 
 import contextlib
@@ -23,6 +24,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from pushsum.base.arrays import Tensors
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.base.documents import (
     CONTENT_OID,
     DOCUMENT_ID,
@@ -63,6 +65,7 @@ MAX_VALIDITY_DAYS = 3650
 CLOCK_TOLERANCE = timedelta(days=7)
 _DEVICES_DIRECTORY_NAME = "devices"
 _KEYS_DIRECTORY_NAME = "keys"
+_LIMITS_DIRECTORY_NAME = "limits"
 # An entry takes at most 35 bytes.
 _MAX_REVOCATION_ENTRY_COUNT = (MAX_DOCUMENT_SIZE_BYTES - 1024) // 35
 # RFC 5280's value for "no expiry". The swarm id is a hash of the authority's certificate, so it cannot be renewed.
@@ -100,6 +103,7 @@ class Enrollment:
     name: str
     path: Path
     expires_at: datetime
+    limits: DeviceLimits
 
 
 def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
@@ -130,10 +134,10 @@ def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
     return compute_swarm_id(certificate.public_bytes(_DER))
 
 
-def enroll_device(swarm_directory: StrPath, name: str, output_path: StrPath) -> None:
+def enroll_device(swarm_directory: StrPath, name: str, output_path: StrPath, limits: DeviceLimits = NO_LIMITS) -> None:
     """Write credentials for one new device to `output_path`, which must not exist."""
     with open_authority(swarm_directory) as authority:
-        authority.enroll_devices({name: Path(output_path)})
+        authority.enroll_devices({name: Path(output_path)}, limits=limits)
 
 
 def sign_certificate_request(
@@ -143,13 +147,15 @@ def sign_certificate_request(
     *,
     is_renewal: bool = False,
     validity_days: int = DEFAULT_VALIDITY_DAYS,
+    limits: DeviceLimits | None = None,
 ) -> bytes:
     """Enroll or renew the device `name` for the key in a PKCS #10 `request`, and return its certificate file.
 
     The caller must have authenticated the sender of `request`. The result is the input of `install_certificate`.
+    Without `limits`, a device keeps those of its last certificate.
     """
     with open_authority(swarm_directory) as authority:
-        return authority.sign_request(name, request, validity_days, is_renewal=is_renewal)[0]
+        return authority.sign_request(name, request, validity_days, is_renewal=is_renewal, limits=limits)[0]
 
 
 def sign_settings(swarm_directory: StrPath, *, number: int | None = None) -> bytes:
@@ -199,28 +205,33 @@ class Authority:
         self._key = key
         self.revocation_list = self._read_document(DocumentKind.REVOCATION_LIST)
 
-    def enroll_devices(self, paths: dict[str, Path], validity_days: int = DEFAULT_VALIDITY_DAYS) -> list[Enrollment]:
+    def enroll_devices(
+        self, paths: dict[str, Path], validity_days: int = DEFAULT_VALIDITY_DAYS, limits: DeviceLimits | None = None
+    ) -> list[Enrollment]:
         """Write credentials for each new name in `paths`."""
         for name, path in paths.items():
             if self._get_record_path(name).exists():
                 raise InvalidInputError(f"device {name!r} is already enrolled; `pushsum renew` issues a new file")
             if os.path.lexists(path):
                 raise InvalidInputError(f"{path} already exists; keys are never overwritten")
-        return self._issue_credentials(paths, validity_days, is_renewal=False)
+        return self._issue_credentials(paths, validity_days, limits, is_renewal=False)
 
-    def renew_devices(self, paths: dict[str, Path], validity_days: int = DEFAULT_VALIDITY_DAYS) -> list[Enrollment]:
+    def renew_devices(
+        self, paths: dict[str, Path], validity_days: int = DEFAULT_VALIDITY_DAYS, limits: DeviceLimits | None = None
+    ) -> list[Enrollment]:
         """Write a new key and certificate, with the current settings, for each name in `paths`.
 
         A path may hold the same device's old credentials, which are replaced. Copies of them stay valid until expiry.
+        Without `limits`, each device keeps those of its last certificate.
         """
         for name, path in paths.items():
             self._check_renewable(name)
             if path.exists() and read_credentials(path).identity.serial_number not in self._read_serial_numbers(name):
                 raise InvalidInputError(f"{path} holds the key of another device or swarm; keys are never overwritten")
-        return self._issue_credentials(paths, validity_days, is_renewal=True)
+        return self._issue_credentials(paths, validity_days, limits, is_renewal=True)
 
     def sign_request(
-        self, name: str, request: bytes, validity_days: int, *, is_renewal: bool
+        self, name: str, request: bytes, validity_days: int, *, is_renewal: bool, limits: DeviceLimits | None = None
     ) -> tuple[bytes, datetime]:
         """Return a certificate file and its expiry. An enrollment may be repeated with the same key."""
         public_key = verify_certificate_request(request)
@@ -236,9 +247,19 @@ class Authority:
         if is_enrolled or is_renewal:
             self._check_renewable(name)
         expires_at, settings = _compute_expiry(validity_days), self._select_settings()
-        content = self._issue_certificate(name, public_key, expires_at, settings, is_renewal=is_enrolled)
+        content = self._issue_certificate(name, public_key, expires_at, settings, limits, is_renewal=is_enrolled)
         comment = f"Public pushsum certificate of device {name}, valid until {expires_at}."
         return format_credentials(content, comment).encode(), expires_at
+
+    def read_limits(self, name: str) -> DeviceLimits:
+        """Return the limits in the last certificate of the device `name`."""
+        path = self._directory / _LIMITS_DIRECTORY_NAME / name
+        if not (self._get_record_path(name).exists() and path.exists()):
+            return NO_LIMITS
+        try:
+            return DeviceLimits.from_uris(read_small_file(path, MAX_FILE_SIZE_BYTES).decode().split())
+        except ValueError as error:
+            raise CredentialsError(f"{path} is damaged: {error}") from error
 
     def revoke_devices(self, names: Sequence[str]) -> SignedDocument:
         """Add every certificate ever issued to `names` to `revocations.crl`, and return the list.
@@ -354,13 +375,17 @@ class Authority:
         except ValueError as error:
             raise CredentialsError(f"{path} is damaged: {error}") from error
 
-    def _issue_credentials(self, paths: dict[str, Path], validity_days: int, *, is_renewal: bool) -> list[Enrollment]:
+    def _issue_credentials(
+        self, paths: dict[str, Path], validity_days: int, limits: DeviceLimits | None, *, is_renewal: bool
+    ) -> list[Enrollment]:
         expires_at, settings = _compute_expiry(validity_days), self._select_settings()
         for directory in {path.parent for path in paths.values()}:
             create_directory(directory)
         for name, path in paths.items():
             key = generate_private_key()
-            content = self._issue_certificate(name, key.public_key(), expires_at, settings, is_renewal=is_renewal)
+            content = self._issue_certificate(
+                name, key.public_key(), expires_at, settings, limits, is_renewal=is_renewal
+            )
             content = replace(content, private_key_pem=encode_private_key(key).decode())
             comment = f"Secret pushsum credentials of device {name}, valid until {expires_at}."
             try:
@@ -370,7 +395,7 @@ class Authority:
                     self._get_record_path(name).unlink()
                     self._get_key_record_path(key.public_key()).unlink()
                 raise
-        return [Enrollment(name, path, expires_at) for name, path in paths.items()]
+        return [Enrollment(name, path, expires_at, self.read_limits(name)) for name, path in paths.items()]
 
     def _issue_certificate(
         self,
@@ -378,19 +403,24 @@ class Authority:
         public_key: ec.EllipticCurvePublicKey,
         expires_at: datetime,
         settings: SignedDocument,
+        limits: DeviceLimits | None,
         *,
         is_renewal: bool,
     ) -> CredentialsContent:
-        """Sign a certificate, and save its key's hash and its serial number."""
+        """Sign a certificate, and save its key's hash, its limits and its serial number."""
         key_record_path = self._get_key_record_path(public_key)
         create_directory(key_record_path.parent)
         write_private_file(key_record_path, [name.encode()], overwrite=True)
-        version_uri = x509.UniformResourceIdentifier(f"{SETTINGS_VERSION_URI_PREFIX}{settings.number}")
+        limit_uris = (limits or self.read_limits(name)).list_uris()
+        if (limits_path := self._directory / _LIMITS_DIRECTORY_NAME / name).exists() or limit_uris:
+            create_directory(limits_path.parent)
+            write_private_file(limits_path, [f"{uri}\n".encode() for uri in limit_uris], overwrite=True)
+        uris = map(x509.UniformResourceIdentifier, [f"{SETTINGS_VERSION_URI_PREFIX}{settings.number}", *limit_uris])
         purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
         certificate = (
             _start_certificate(build_name(name), self._certificate.subject, public_key, expires_at)
             .add_extension(x509.ExtendedKeyUsage(purposes), critical=False)
-            .add_extension(x509.SubjectAlternativeName([version_uri]), critical=False)
+            .add_extension(x509.SubjectAlternativeName(uris), critical=False)
             .add_extension(x509.AuthorityKeyIdentifier.from_issuer_public_key(self._key.public_key()), critical=False)
             .sign(self._key, hashes.SHA256())
         )

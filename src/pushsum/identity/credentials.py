@@ -18,6 +18,7 @@ from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.base.documents import DocumentKind, SignedDocument, parse_document
 from pushsum.base.private_files import create_temporary_copy, read_small_file
 from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, check_keys, format_settings, parse_settings, parse_toml
@@ -50,6 +51,7 @@ class Identity:
     expires_at: datetime
     # That of the settings in its credentials file, or 0 if the certificate names none.
     settings_version: int = 0
+    limits: DeviceLimits = NO_LIMITS
 
 
 @dataclass(frozen=True, slots=True)
@@ -230,11 +232,10 @@ def get_remote_identity(ssl_object: ssl.SSLObject | ssl.SSLSocket) -> Identity:
     valid_from, expires_at = (
         datetime.fromtimestamp(ssl.cert_time_to_seconds(certificate[key]), UTC) for key in ("notBefore", "notAfter")
     )
-    uris = [uri for _, uri in certificate.get("subjectAltName", ()) if uri.startswith(SETTINGS_VERSION_URI_PREFIX)]
-    version = int(uris[0].removeprefix(SETTINGS_VERSION_URI_PREFIX)) if uris else 0
-    return Identity(
-        certificate["subject"][0][0][1], int(certificate["serialNumber"], 16), valid_from, expires_at, version
-    )
+    uris, prefix = [uri for _, uri in certificate.get("subjectAltName", ())], SETTINGS_VERSION_URI_PREFIX
+    version = next((int(uri.removeprefix(prefix)) for uri in uris if uri.startswith(prefix)), 0)
+    name, serial_number = certificate["subject"][0][0][1], int(certificate["serialNumber"], 16)
+    return Identity(name, serial_number, valid_from, expires_at, version, DeviceLimits.from_uris(uris))
 
 
 def _parse_document(kind: DocumentKind, base64_text: str) -> SignedDocument:

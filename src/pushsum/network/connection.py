@@ -345,10 +345,9 @@ class TlsConnection:
             self._refuse(str(documents.describe_revocation(self._remote_identity)))
         elif not self._is_closing:
             self._is_reported = True
+            addresses = self._remote_host, self._remote_port, self._local_address
             self._link.emit_event(
-                Connected(
-                    self.connection_id, self._remote_host, self._remote_port, self._local_address, self.remote_name
-                )
+                Connected(self.connection_id, *addresses, self.remote_name, self._remote_identity.limits)
             )
             self._expiry_time = min(self._link.identity.expires_at, self._remote_identity.expires_at).timestamp()
             self._watch_expiry()

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.wire.messages import Message
 from pushsum.wire.versions import IncompatibleProtocolError
 
@@ -18,6 +19,7 @@ class Connected:
     local_address: str
     # The device name in the remote certificate. "" in the simulator, which has no certificates.
     remote_name: str = ""
+    remote_limits: DeviceLimits = NO_LIMITS
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field
 
 from pushsum.base import tuning
 from pushsum.base.contacts import Contact
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.base.hosts import join_address
 from pushsum.base.limits import BoundedDict, TokenBucket
 from pushsum.wire.messages import Addresses
@@ -32,8 +33,9 @@ class Connection:
     # Set for a dial whose TCP connection is established, and for the accepting end.
     has_reached_host: bool = False
     remote_host: str | None = None
-    # The device name in the certificate of the other end.
+    # The device name and the limits in the certificate of the other end.
     remote_name: str = ""
+    remote_limits: DeviceLimits = NO_LIMITS
     # This end's socket, if it is the punch port.
     local_address: str | None = None
     # Where the other end's punch port has been observed, by this peer or by the one that introduced it.

@@ -8,6 +8,7 @@ from typing import Any
 
 from pushsum.base import tuning
 from pushsum.base.contacts import Contact
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import AddressFailed, Connection, Connections, RouteRequested
 from pushsum.overlay.context import OverlayContext
@@ -35,6 +36,8 @@ class OverlayConfig:
     constants: Mapping[str, str] | None = None
     # Whether this peer is a dedicated seed, which is public from its start and keeps no view.
     is_seed: bool = False
+    # Those in this peer's own certificate.
+    limits: DeviceLimits = NO_LIMITS
 
 
 class Overlay:
@@ -141,13 +144,20 @@ class Overlay:
                     self.membership.remove_failed(event.address, is_incompatible=event.is_incompatible)
 
     def handle_connected(
-        self, connection_id: int, remote_host: str, remote_port: int, local_address: str | None, remote_name: str = ""
+        self,
+        connection_id: int,
+        remote_host: str,
+        remote_port: int,
+        local_address: str | None,
+        remote_name: str = "",
+        remote_limits: DeviceLimits = NO_LIMITS,
     ) -> Connection | None:
         """Record a finished TLS handshake. Return its connection, unless that has been closed."""
         connections = self.connections
         connection = connections.accept(connection_id) if connection_id < 0 else connections.get(connection_id)
         if connection is not None:
             connection.record_handshake(remote_host, remote_port, local_address, remote_name)
+            connection.remote_limits = remote_limits
         return connection
 
     def handle_progress(self, connection_id: int) -> None:

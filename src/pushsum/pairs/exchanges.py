@@ -19,6 +19,7 @@ from pushsum.pairs.partners import Partners
 from pushsum.pairs.precision import Grid
 from pushsum.pairs.share import PAYLOAD_COUNT, Share, decode_share
 from pushsum.roster.context import Context
+from pushsum.roster.limit_checks import check_weight
 from pushsum.rpc.calls import Call, CallState, Request
 from pushsum.wire.messages.handover import Confirmation
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation
@@ -114,6 +115,8 @@ class Exchanges:
             if (participation := self.participations.get(key)) is not None:
                 payloads = request.payloads[index * PAYLOAD_COUNT : (index + 1) * PAYLOAD_COUNT]
                 half = decode_share(payloads, doubts, participation.grid.bounds)
+                if (sender := self._context.connections.get_by_contact(request.sender)) is not None:
+                    check_weight(sender, half.find_weight_units(request.sender.peer_id))
                 # Once all terms have spread, every half has these rows, and none needs to send them.
                 if half and half.rows == participation.share.rows:
                     self._context.calls.cache_payload(half.rows)

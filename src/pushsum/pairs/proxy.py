@@ -17,6 +17,7 @@ from pushsum.base.weights import to_float
 from pushsum.errors import ProtocolError
 from pushsum.pairs.stripe import StripeComponents, prepare_upload
 from pushsum.roster.context import Context
+from pushsum.roster.limit_checks import check_upload
 from pushsum.roster.neighbors import Neighbor, Neighbors
 from pushsum.rpc.calls import Call, Request
 from pushsum.wire.messages.collections import Capability, Collection, UploadKind
@@ -126,6 +127,9 @@ class Proxy:
         masses = [decode_mass(data, self._context.get_bounds(body.collection)) for data in request.payloads]
         terms = [Term(part, weight_units, mass) for (part, weight_units), mass in zip(body.terms, masses, strict=True)]
         hosted = Hosted(request, body, terms, self._context.clock.now)
+        if (sender := self._context.connections.get_by_contact(request.sender)) is not None:
+            weight_units = max((each.weight_units for each in terms), default=0)
+            check_upload(sender, lane, hosted.manifest, weight_units, has_update=body.divisor_units > 0)
         is_step = lane is Lane.STEP
         # An author that has restarted sends its terms again.
         for other in [each for each in self._hosted if each.manifest.overlaps(hosted.manifest)]:

@@ -83,6 +83,12 @@ class Share:
         rows = {row[0]: row[5] for row in _ROW.iter_unpack(self.rows)}
         return sum(int.from_bytes(each, "big", signed=True) for each in rows.values())
 
+    def find_weight_units(self, author_id: int) -> int:
+        """Return the greatest weight of an entry of `author_id`, or 0."""
+        indexes = np.flatnonzero(_view_parts(self.rows)[:, 0] == author_id).tolist()
+        weights = (_ROW.unpack_from(self.rows, index * _ROW.size)[5] for index in indexes)
+        return max((int.from_bytes(each, "big", signed=True) for each in weights), default=0)
+
     def compute_labels(self) -> Manifest:
         """Return the labels of which the share has any fraction."""
         return Manifest.from_parts(Part(*row[:3]) for row in _ROW.iter_unpack(self.rows))

@@ -188,8 +188,9 @@ class BatchProcessor(Generic[CoreT]):
             else:
                 self.core.handle_message(connection_id, message, now)
         elif isinstance(event, Connected):
+            certificate = event.remote_name, event.remote_limits
             self.core.handle_connected(
-                connection_id, event.remote_host, now, event.remote_port, event.local_address, event.remote_name
+                connection_id, event.remote_host, now, event.remote_port, event.local_address, *certificate
             )
         elif isinstance(event, VersionRefused):
             self.core.handle_version_refusal(connection_id, event.error, now)

@@ -7,6 +7,7 @@ driver takes the effects, performs them in order, and only then reveals the call
 from collections.abc import Iterable
 from typing import Any, Protocol
 
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.base.documents import SignedDocument
 from pushsum.base.phases import Throttle
 from pushsum.overlay.effects import Effects
@@ -57,6 +58,7 @@ class Core(Protocol):
         remote_port: int = 0,
         local_address: str | None = None,
         remote_name: str = "",
+        remote_limits: DeviceLimits = NO_LIMITS,
     ) -> None:
         """Report a finished handshake. The driver numbers inbound connections -1, -2, and so on."""
 

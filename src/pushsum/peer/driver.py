@@ -346,7 +346,9 @@ class PeerDriver:
             state,
             settings.swarm,
             store,
-            OverlayConfig(self.address, tuple(config.seeds), alternate_address, config.constants),
+            OverlayConfig(
+                self.address, tuple(config.seeds), alternate_address, config.constants, limits=self.identity.limits
+            ),
             settings_version=settings.version,
             rng=random.SystemRandom(),
             now=now,

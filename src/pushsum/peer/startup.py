@@ -8,6 +8,7 @@ import random
 import socket
 from pathlib import Path
 
+from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.documents import DocumentKind
 from pushsum.base.hosts import join_address
 from pushsum.base.private_files import sync_path
@@ -79,6 +80,7 @@ def load_state(
     if config.budget:
         config.budget.check_minimums(schema, settings)
     weight = _DEFAULT_WEIGHT if config.weight is None else config.weight
+    credentials.identity.limits.check_contribution("the join", weight)
     model, rng = schema.flatten(config.model), random.SystemRandom()
     state = core_factory.create_state(credentials.swarm_id, schema, model, weight, adopt=config.adopt, rng=rng)
     store.create(state)
@@ -160,6 +162,7 @@ def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSc
         check_saved_schema(config, state, schema)
     if state.has_left:
         raise PeerStateError(f"the peer in {directory} has left its swarm; join again with a new data directory")
+    _check_saved_contributions(credentials.identity.limits, state, f"data directory {directory}")
     if config.weight is not None and to_units(config.weight) != state.joined_weight:
         _logger.warning(
             "ignoring weight=%g: the peer in %s joined with weight %g",
@@ -167,6 +170,14 @@ def _check_resume(config: PeerConfig, credentials: Credentials, schema: TensorSc
             directory,
             to_float(state.joined_weight),
         )
+
+
+def _check_saved_contributions(limits: DeviceLimits, state: ShareState, subject: str) -> None:
+    """Other peers would refuse what was saved under an earlier certificate, and it must not be dropped."""
+    logs, peer_id = state.replica.logs, state.replica.peer_id
+    has_update = any(log.unsealed_indexes and log.unsealed_indexes[1] for log in logs)
+    has_update |= any(each.has_update and each.entry_id.author_id == peer_id for log in logs for each in log.entries)
+    limits.check_contribution(subject, to_float(state.joined_weight), has_plain_update=has_update)
 
 
 def _create_missing_model_error(config: PeerConfig) -> InvalidInputError:

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from pushsum.base.contacts import Contact, ContactReport, SavedContacts, format_peer_id
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.base.phases import Throttle
 from pushsum.base.saved_clock import SavedClock
@@ -147,10 +148,11 @@ class SeedCore:
         remote_port: int = 0,
         local_address: str | None = None,
         remote_name: str = "",
+        remote_limits: DeviceLimits = NO_LIMITS,
     ) -> None:
         self.overlay.set_time(now)
         if connection := self.overlay.handle_connected(
-            connection_id, remote_host, remote_port, local_address, remote_name
+            connection_id, remote_host, remote_port, local_address, remote_name, remote_limits
         ):
             self._documents.handle_connected(connection)
 

@@ -6,6 +6,7 @@ An interval is the local steps of one update, which the peer saves as a step wit
 import abc
 import contextlib
 import logging
+import math
 import os
 import threading
 import weakref
@@ -15,6 +16,7 @@ from functools import partial
 from typing import Any, Generic, Self, SupportsFloat, TypeVar
 
 from pushsum.base.arrays import Tensors
+from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.weights import to_units
 from pushsum.errors import (
     BudgetError,
@@ -84,7 +86,9 @@ class TrainerCore(abc.ABC, Generic[Model]):
             self._monitor = PeerMonitor(peer, self._waiter, self.counters)
         # `user_state` is a small JSON-serializable dict for the caller, such as the position in its data.
         self.step_count, self.user_state = checkpoint.step_count, checkpoint.user_state
-        self._weight = checkpoint.weight or self._monitor.status.joined_weight
+        status = self._monitor.status
+        # A renewal may have lowered the limit below the saved weight.
+        self._weight = min(checkpoint.weight or status.joined_weight, status.max_weight or math.inf)
         estimate = self._monitor.estimate
         self._adapter = select_adapter(self.create_adapter(model, TensorSelection(include, exclude)), estimate.tensors)
         self._local_model = LocalModel(
@@ -146,6 +150,7 @@ class TrainerCore(abc.ABC, Generic[Model]):
     @weight.setter
     def weight(self, weight: float) -> None:
         to_units(weight)
+        DeviceLimits(self._monitor.status.max_weight).check_contribution("the trainer's weight", weight)
         if weight != self._weight:
             self._weight = float(weight)
             self._announce_weight()

@@ -60,6 +60,8 @@ class Device:
         self.state: ShareState | None = None
         # Whether its next run starts with a budget.
         self.has_budget = False
+        # The limits that its next run obeys. Those of a modified peer differ from `Host.limits`.
+        self.limits = config.host.limits
         self._environment, self._world, self._oracle = environment, environment.world, environment.oracle
         self._store: Store[ShareState, ShareRecord] | None = None
         self._crashes = CrashInjector(self._log_event)
@@ -321,7 +323,7 @@ class Device:
             state,
             settings.swarm,
             archive,
-            OverlayConfig(self.config.address, self.config.seeds),
+            OverlayConfig(self.config.address, self.config.seeds, limits=self.limits),
             rng=rng,
             now=now,
             wall_time=_WALL_TIME_OFFSET_S + self._world.scheduler.now + self._wall_error_s,

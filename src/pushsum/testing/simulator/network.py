@@ -14,6 +14,7 @@ from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import Protocol
 
+from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.network.shaping import DEFAULT_PIECE_DURATION_S
 from pushsum.overlay.effects import Dial
 from pushsum.testing.simulator.processor import Processor
@@ -68,6 +69,8 @@ class Host:
     ip_versions: frozenset[int] = DUAL_STACK
     # With None, computing takes no time.
     processor: Processor | None = None
+    # Those in its certificate, as other hosts see them.
+    limits: DeviceLimits = NO_LIMITS
 
     @property
     def external_name(self) -> str:

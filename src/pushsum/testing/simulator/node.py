@@ -146,7 +146,15 @@ class Node(Generic[CoreT]):
             socket.connection_id = -self._inbound_count
             self.sockets[socket.connection_id] = socket
         remote_host, local_address = socket.remote_host.external_name, format_address(self._host.name)
-        self._queue_event(Connected(socket.connection_id, remote_host, socket.remote_port, local_address))
+        self._queue_event(
+            Connected(
+                socket.connection_id,
+                remote_host,
+                socket.remote_port,
+                local_address,
+                remote_limits=socket.remote_host.limits,
+            )
+        )
 
     def handle_message(self, socket: Socket, message: Message) -> None:
         self._queue_event(MessageReceived(socket.connection_id, message))
