@@ -140,4 +140,4 @@ def test_the_page_plots_a_resumed_history(tmp_path):
     directory.save_history()
     write_watch_page(directory := WatchDirectory(tmp_path, "swarm", FUNCTION_NAME))
     assert len(directory.list_windows()) == 40
-    assert directory.report_path.read_text().count("<img ") == 7
+    assert directory.report_path.read_text().count("<img ") == 10

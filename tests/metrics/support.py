@@ -1,5 +1,7 @@
 """Shorthands for fleet metrics in the simulator. Window 6 covers swarm rounds 0 to 6, and finishes in round 12."""
 
+from dataclasses import replace
+
 from pushsum import FleetMetrics, MetricsWindow, MetricValue
 from pushsum.base.phases import Throttle
 from pushsum.testing.simulator.traffic import find_body
@@ -14,7 +16,8 @@ def create_fleet_metrics(names, window_count=4):
         MetricsWindow(6 * number, 6, 1000, 0.99, 2e6, dict.fromkeys(names, MetricValue(1 / number, 1e7)), 0.0, False)
         for number in range(1, window_count + 1)
     )
-    return FleetMetrics(6.0 * window_count + 12, 10.0, tuple(windows))
+    step_fields = {"published_step_count": 6000, "publish_latency_s": 7.5, "refused_step_count": 2}
+    return FleetMetrics(6.0 * window_count + 12, 10.0, tuple(replace(each, **step_fields) for each in windows))
 
 
 def create_fleet(names, **options):

@@ -46,6 +46,8 @@ class Upload:
     extent: bytes = b""
     # The result of `encode_exact` for `mass`, if that is at hand.
     data: bytes = b""
+    # Called if it is sent without being hidden.
+    record_exposure: Callable[[], None] = lambda: None
 
 
 class Uploader:
@@ -116,6 +118,7 @@ class Uploader:
         context.counters["aggregated_uploads"] += upload.has_update and is_hidden
         if upload.has_update and not is_hidden and context.settings.upload_mode == "masked" and context.connections:
             context.counters["exposed_uploads"] += 1
+            upload.record_exposure()
         if lane is Lane.MODEL and body.masks is None and context.connections and mass.integers.any():
             context.counters["unmasked_join_uploads"] += 1
         return True

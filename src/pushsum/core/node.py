@@ -85,7 +85,7 @@ class ShareNode:
         self.documents = DocumentGossip(self.overlay.connections)
         self.models = ModelExchange(self.overlay.context, self.overlay.membership, writer)
         self.upgrade = Upgrade(writer.create_upgrade_disk(), clock, self.overlay.connections, rng)
-        self.metrics = MetricsState(clock, self.overlay.connections, rng, settings.metrics_window_s)
+        self.metrics = MetricsState(clock, self.overlay.connections, rng, settings.metrics_window_s, self.counters)
         self.metrics.recorder.restore_ids(self.state.metric_ids)
         # A new id, new settings or a new generation replace it, so other components must not keep a reference.
         self.engine = self._create_engine(is_copy=is_copied_directory(writer) or self.state.replica.is_forked)
@@ -308,6 +308,8 @@ class ShareNode:
                 break
             scale = self.engine.steps.get_step_scale(receipt.update_index, step_weight) if receipt else None
             self.writer.write_record(StepSettled(update_id, scale))
+            if receipt is not None:
+                self.engine.steps.record_outcome(receipt.update_index, is_published=scale != 0)
 
     def _finish_handover(self) -> None:
         self._apply_event(Event.FINISH)

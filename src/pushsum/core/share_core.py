@@ -24,7 +24,7 @@ from pushsum.core.node import ShareNode
 from pushsum.core.state import ADOPTED_BLOB_NAME, CheckpointSaved, ReceiptIssued, ShareRecord, ShareState, StepPending
 from pushsum.core.status import build_running_report, build_status
 from pushsum.core.writer import create_writer
-from pushsum.errors import BudgetError, PeerStateError, StaleUpdateError
+from pushsum.errors import BudgetError, InvalidInputError, PeerStateError, StaleUpdateError
 from pushsum.fleet.signed_settings import decode_settings
 from pushsum.metrics.results import FleetMetrics
 from pushsum.overlay.clock import Clock
@@ -234,9 +234,13 @@ class ShareCore:
         if node.phase is not Phase.ACTIVE:
             raise PeerStateError(f"the peer takes no updates while it is {self.phase}")
         step_weight = to_float(self.state.joined_weight) if step_weight is None else float(step_weight)
-        node.limits.check_contribution("the update", step_weight * as_step, has_plain_update=not as_step)
         self._check_staleness(base_round_index, generation)
-        update_checks.check_update_norm(delta, self.settings)
+        try:
+            node.limits.check_contribution("the update", step_weight * as_step, has_plain_update=not as_step)
+            update_checks.check_update_norm(delta, self.settings)
+        except InvalidInputError:
+            node.counters["excessive_updates_refused"] += 1
+            raise
         update_index, scale = receipts.count + 1, 1.0
         if as_step:
             scale = node.engine.steps.save_step(

@@ -123,7 +123,7 @@ class Engine:
         self._mixer: Mixer | None = None
         if epochs is not None:
             self._mixer = Mixer(context, neighbors, list_contacts, epochs, self._stripes, has_budget=has_budget)
-        metrics = metrics or MetricsState(clock, connections, rng, settings.metrics_window_s)
+        metrics = metrics or MetricsState(clock, connections, rng, settings.metrics_window_s, counters)
         self.metrics = MetricsExchange(context, metrics, neighbors, trackers[0], get_keys, list_contacts)
         self._offers = OfferRouter(context, self._stripes, self.metrics.collector)
         self.steps = Steps(context, self._stripes, self._joins, self._activity, self._min_label)

@@ -8,6 +8,7 @@ import numpy as np
 from pushsum.accounts.joins import MAX_JOIN_VERSION
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.device_limits import DeviceLimits
+from pushsum.base.limits import BoundedDict
 from pushsum.base.weights import to_units
 from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
@@ -22,6 +23,7 @@ from pushsum.tensors.arithmetic import compute_rms
 _MAX_STEP_WEIGHT_RATIO = 4
 # An upload has at least about this part of the RMS of the remainder. It matters once the steps shrink.
 _SENT_REMAINDER_RATIO = 0.25
+_MAX_TIMED_STEP_COUNT = 64
 
 
 class Steps:
@@ -33,6 +35,8 @@ class Steps:
         self._joins = joins
         self._activity = activity
         self._min_label = min_label
+        # By update index, when this run has saved each step that has no outcome yet.
+        self._saved_times = BoundedDict[int, float](_MAX_TIMED_STEP_COUNT)
 
     @property
     def origin_change_count(self) -> int:
@@ -86,12 +90,19 @@ class Steps:
                 mass, rms[tensors], peaks[tensors], weight_units, update_index, self._min_label, upload_rms[tensors]
             )
         self._activity.record_step(context, step_weight)
+        self._saved_times.put(update_index, context.clock.now)
         join = state.joins[state.join_id]
         if not step_weight / _MAX_STEP_WEIGHT_RATIO <= join.step_weight <= step_weight * _MAX_STEP_WEIGHT_RATIO:
             self._record_step_weight(step_weight)
         context.clock.schedule(context.clock.now)
         divisors = [each.merged.header.divisor if each.merged else 0.0 for each in state.progress]
         return self._compute_scale(step_weight, [1 / max(step_weight, each) for each in divisors])
+
+    def record_outcome(self, update_index: int, *, is_published: bool) -> None:
+        """Count the latency of a step that has left every stripe's log."""
+        if (saved_at := self._saved_times.pop(update_index, None)) is not None and is_published:
+            latency_ms = round(1000 * (self._context.clock.now - saved_at))
+            self._context.counters.update(steps_published=1, step_publish_milliseconds=latency_ms)
 
     def is_step_pending(self, update_index: int) -> bool:
         """Return whether any stripe has yet to publish or drop the step with `update_index`, or an earlier one."""

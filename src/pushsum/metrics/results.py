@@ -36,6 +36,13 @@ class MetricsWindow:
     has_omitted_names: bool
     # The fraction of the peers that had recently met a peer with an incompatible protocol, which no field counts.
     split_fraction: float = 0.0
+    # The steps that were saved and published in one run, and the mean time from the one to the other, if there are any.
+    published_step_count: int = 0
+    publish_latency_s: float | None = None
+    # Steps and updates that a peer has refused, or dropped after saving them.
+    refused_step_count: int = 0
+    # Steps of which any stripe went up in a sum of fewer than `min_aggregation_count`, or in pairs.
+    exposed_step_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -6,6 +6,7 @@ read, and only then is anything sent for it. A peer keeps its entry and the sums
 
 import math
 import random
+from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 from fractions import Fraction
@@ -27,6 +28,18 @@ _READ_WINDOW_COUNT = 16
 _MAX_HELD_SUM_COUNT = 32_768
 # In place of an incarnation: a neighbor has taken the sum from this peer, which is stopping.
 HANDED_OVER = -1
+# By field of `Census`, the counters whose growth it has.
+_STEP_COUNTER_NAMES = {
+    "published_step_count": ("steps_published",),
+    "publish_latency_ms": ("step_publish_milliseconds",),
+    "refused_step_count": (
+        "stale_updates_refused",
+        "excessive_updates_refused",
+        "stale_steps_dropped",
+        "held_steps_dropped",
+    ),
+    "exposed_step_count": ("exposed_steps",),
+}
 
 
 @dataclass(slots=True)
@@ -46,7 +59,9 @@ class HeldSum:
 
 
 class MetricsState:
-    def __init__(self, clock: Clock, connections: Connections, rng: random.Random, window_s: float) -> None:
+    def __init__(
+        self, clock: Clock, connections: Connections, rng: random.Random, window_s: float, counters: Counter[str]
+    ) -> None:
         self._clock = clock
         self._connections = connections
         self._rng = rng
@@ -59,6 +74,9 @@ class MetricsState:
         self.active_end_rounds: set[int] = set()
         # The negative of what the open window has given as cover.
         self._open_corrections: dict[str, MetricTotal] = {}
+        self._counters = counters
+        # What earlier entries have of `_STEP_COUNTER_NAMES`.
+        self._taken_counts = Counter[str]()
         self._opening_byte_count = 0
         self._remaining_read_count = 0
         # While the peer is stopping, the time after which it no longer waits for another peer to take its metrics.
@@ -81,7 +99,10 @@ class MetricsState:
             if clock.swarm_round < rounds.stop + schedule.window_rounds / 2:
                 is_split = self._connections.incompatible.get_recent_version() is not None
                 byte_rate = min(round((byte_count - self._opening_byte_count) / len(rounds)), MAX_DIGIT)
-                content = replace(content, census=Census(1, int(is_current()), int(is_split), byte_rate))
+                census = replace(
+                    content.census, peer_count=1, current_count=int(is_current()), split_count=int(is_split)
+                )
+                content = replace(content, census=replace(census, bytes_sent_per_round=byte_rate))
             self.entries[rounds.stop], self._opening_byte_count = Entry(content), byte_count
             was_read, self._remaining_read_count = self._remaining_read_count > 0, self._remaining_read_count - 1
             if content.totals or rounds.stop in self.sums or was_read:
@@ -136,7 +157,10 @@ class MetricsState:
         """Return a new entry of the window `rounds`, with what was recorded since the last call."""
         totals, self._open_corrections = self._compute_open_totals(peer_id), {}
         self.recorder.take_values()
-        return MetricSum(rounds.stop, len(rounds), self.create_manifest(), totals=totals)
+        counts = {key: sum(self._counters[name] for name in names) for key, names in _STEP_COUNTER_NAMES.items()}
+        census = Census(**{key: min(count - self._taken_counts[key], MAX_DIGIT) for key, count in counts.items()})
+        self._taken_counts = Counter(counts)
+        return MetricSum(rounds.stop, len(rounds), self.create_manifest(), census, totals)
 
     def find_divisible_totals(self, end_round: int) -> dict[str, MetricTotal]:
         """Return this peer's totals in the window `end_round`, unless an owner may have them."""

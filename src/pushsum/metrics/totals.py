@@ -129,6 +129,10 @@ def build_window(sums: Sequence[MetricSum], min_contributor_count: int) -> Metri
         0.0,
         len(names) < len(totals) or any(each.has_omitted_names for each in sums),
         census.split_count / divisor,
+        census.published_step_count,
+        census.publish_latency_ms / 1000 / census.published_step_count if census.published_step_count else None,
+        census.refused_step_count,
+        census.exposed_step_count,
     )
 
 

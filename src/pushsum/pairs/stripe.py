@@ -39,4 +39,5 @@ def prepare_upload(
     context.counters["uploads"] += 1
     if upload.has_update and context.settings.upload_mode == "masked" and context.connections:
         context.counters["exposed_uploads"] += 1
+        upload.record_exposure()
     return upload

@@ -44,6 +44,8 @@ _DESCRIPTIONS = {
     "disk_bytes_written": "Bytes written to the data directory.",
     "epochs_bypassed": "In pairs, collections that this peer ran as a tree, because their authors were stopping.",
     "epochs_settled": "In pairs, epochs whose share this peer settled as an owner.",
+    "excessive_updates_refused": "Updates refused for max_update_norm, or for a limit in the certificate.",
+    "exposed_steps": "Steps of which any stripe counts in exposed_uploads.",
     "exposed_uploads": "Stripes that went up alone or in a smaller sum despite masks, and unmasked metric shares.",
     "generation": "The model generation that the peer is in.",
     "generation_bytes_sent": "Pieces of a generation's model sent to peers that download it.",
@@ -100,6 +102,8 @@ _DESCRIPTIONS = {
     "staleness_limit_rounds": "The age above which an estimate is stale.",
     "step_blocks_received": "Step blocks of other owners that this peer applied.",
     "step_blocks_settled": "Step blocks that this peer saved as an owner.",
+    "step_publish_milliseconds": "The total time from saving to publishing of the steps in steps_published.",
+    "steps_published": "Steps that this run has saved and published.",
     "swarm_round_index": "The round counter that all connected peers share.",
     "syncs": "Syncs of a file or of the data directory.",
     "timeouts": "Connections closed because the other end was silent.",
@@ -148,7 +152,14 @@ def format_fleet_metrics(metrics: FleetMetrics) -> str:
         ("window_age_seconds", "Time since the end of the latest window.", metrics.get_age_s(window)),
         ("mixing_error", "Standard error of the means, over the standard deviation among peers.", window.mixing_error),
         ("has_omitted_names", "1 if a recorded metric is missing, else 0.", int(window.has_omitted_names)),
+        ("published_steps", "Steps published in the latest window.", window.published_step_count),
+        ("refused_steps", "Steps and updates refused or dropped in the latest window.", window.refused_step_count),
+        ("exposed_steps", "Steps that masks did not hide in the latest window.", window.exposed_step_count),
     ]
+    if window.publish_latency_s is not None:
+        gauges.append(
+            ("publish_latency_seconds", "Mean time from saving a step to its publish.", window.publish_latency_s)
+        )
     families = [GaugeMetricFamily(f"pushsum_fleet_{name}", description, value) for name, description, value in gauges]
     means = GaugeMetricFamily(
         "pushsum_fleet_metric_mean", "The mean of a recorded metric, weighted by examples.", labels=["name"]

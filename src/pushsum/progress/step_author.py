@@ -2,7 +2,7 @@
 
 import math
 from dataclasses import dataclass, replace
-from functools import reduce
+from functools import partial, reduce
 
 import numpy as np
 
@@ -58,6 +58,8 @@ class Activity:
     step_weight: float = 0.0
     step_started_at: float | None = None
     until: float = -math.inf
+    # The update index of the last step of which any stripe was exposed.
+    exposed_index: int = 0
 
     def record_announcement(self, context: Context, step_weight: float) -> None:
         clock = context.clock
@@ -204,9 +206,17 @@ class StepAuthor:
         terms = (Term(part, header.weight_units, mass),)
         # In pairs, the upload can be the rest of a step.
         mass = terms[0].compute_mass()
-        return Upload(
+        upload = Upload(
             kind, header, mass, True, lambda: all(each in self.log.entries for each in entries), terms, segments, extent
         )
+        return replace(
+            upload, record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries])
+        )
+
+    def _record_exposure(self, update_indexes: list[int]) -> None:
+        """The first stripe that exposes a step counts it."""
+        self._context.counters["exposed_steps"] += sum(each > self._activity.exposed_index for each in update_indexes)
+        self._activity.exposed_index = max(self._activity.exposed_index, *update_indexes)
 
     def _create_kind(self) -> UploadKind:
         digest = self._replica.progress.origin_digest

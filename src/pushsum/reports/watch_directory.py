@@ -45,6 +45,10 @@ class WindowSample:
     current_count: float
     bytes_sent_per_round: float
     means: dict[str, float]
+    publish_latency_s: float | None = None
+    published_step_count: int = 0
+    refused_step_count: int = 0
+    exposed_step_count: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,6 +98,10 @@ class WatchDirectory:
                 window.peer_count * window.current_fraction,
                 window.bytes_sent_per_round,
                 {name: value.mean for name, value in window.metrics.items()},
+                window.publish_latency_s,
+                window.published_step_count,
+                window.refused_step_count,
+                window.exposed_step_count,
             )
         self._windows = {each.end_round_index: each for each in self.list_windows()[-MAX_HISTORY_LENGTH:]}
 

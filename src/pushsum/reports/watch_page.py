@@ -24,15 +24,22 @@ _MAX_LINEAR_RATIO = 100
 _MAX_GAP_RATIO = 5
 _NOTES = (
     "Dotted vertical lines mark new generations, and gaps mark failed or missing samples.",
-    "The fleet does not report publish latency, or refused and exposed steps. Each peer counts its own in "
-    "pushsum status. Values that the application passes to record_metric are plotted here.",
+    "Refused steps were stale, over a limit, or trained from another model. Exposed steps went up in too small a sum.",
+    "A phone that stops within a window of fleet metrics reports its steps in it only if it has called record_metric.",
 )
 # Each series is named after a field of Sample or of WindowSample.
 _PEER_PLOTS = (
     PlotSpec("Online peers", {"peer_count": "online", "current_count": "with a current estimate"}),
     PlotSpec("Training peers", {"training_count": "published since the previous sample", "member_count": "members"}),
 )
+_STEP_PLOTS = (
+    PlotSpec("Published steps", {"published_step_count": "in each window"}),
+    PlotSpec(
+        "Refused and exposed steps", {"refused_step_count": "refused in each window", "exposed_step_count": "exposed"}
+    ),
+)
 _COST_PLOTS = (
+    PlotSpec("Publish latency", {"publish_latency_s": "mean time from saving a step until the model has it"}, unit="s"),
     PlotSpec("Bytes sent a round", {"bytes_sent_per_round": "mean online peer"}, unit="B"),
     PlotSpec("Read latency", {"download_s": "until this watcher has a current model"}, unit="s"),
 )
@@ -79,7 +86,7 @@ def _render_plots(directory: WatchDirectory) -> dict[str, str]:
                 axes.axvline(time_s / _DAY_S, color="gray", linestyle=":")
             if spec is loss_spec and best:
                 axes.axhline(best.loss, color="tab:green", linewidth=0.8, label=f"best checkpoint: {best.loss:.5g}")
-            if spec in _PEER_PLOTS:
+            if spec in _PEER_PLOTS + _STEP_PLOTS:
                 axes.yaxis.set_major_locator(MaxNLocator(5, integer=True))
             draw_series(axes, spec, {name: _convert_points(points) for name, points in series.items()})
             # Above the axes, where the legend covers no point.
@@ -92,7 +99,7 @@ def _render_plots(directory: WatchDirectory) -> dict[str, str]:
     is_logarithmic = bool(losses) and 0 < min(losses) * _MAX_LINEAR_RATIO < max(losses)
     loss_spec = PlotSpec("Held-out loss", {"loss": "each sample"}, is_logarithmic, starts_at_zero=False)
     plots = {}
-    for spec in (loss_spec, *_PEER_PLOTS, *_COST_PLOTS):
+    for spec in (loss_spec, *_PEER_PLOTS, *_STEP_PLOTS, *_COST_PLOTS):
         series = {
             name: [(each.time_s, getattr(each, name)) for each in records if hasattr(each, name)]
             for name in spec.labels

@@ -16,7 +16,7 @@ MIN_CONTRIBUTOR_COUNT = 3
 MAX_ACTIVE_WINDOW_COUNT = 8
 MAX_SUMS_PER_REQUEST = 64
 # The elements of an uploaded vector: those of the `Census`, and then the two sums of each name.
-CENSUS_DIGIT_COUNT = 4
+CENSUS_DIGIT_COUNT = 8
 WEIGHTED_DIGIT_COUNT = 10
 EXAMPLE_DIGIT_COUNT = 4
 RoundIndex = Annotated[int, Range(0, 2**62)]
@@ -66,12 +66,16 @@ class MetricLayout:
 
 @dataclass(frozen=True, slots=True)
 class Census:
-    """Sums over the peers that ran at the end of a window."""
+    """Sums over the peers that ran at the end of a window. Steps also count if their peer has handed values over."""
 
     peer_count: _CensusTotal = 0
     current_count: _CensusTotal = 0
     split_count: _CensusTotal = 0
     bytes_sent_per_round: _CensusTotal = 0
+    published_step_count: _CensusTotal = 0
+    publish_latency_ms: _CensusTotal = 0
+    refused_step_count: _CensusTotal = 0
+    exposed_step_count: _CensusTotal = 0
 
 
 @dataclass(frozen=True, slots=True)
