@@ -10,8 +10,10 @@ import xxhash
 
 from pushsum.accounts.joins import Join, decode_joins, encode_joins, split_rows
 from pushsum.accounts.records import JoinsMerged
+from pushsum.base.contacts import Contact
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
+from pushsum.roster.limit_checks import check_joins
 from pushsum.roster.neighbors import Neighbors
 from pushsum.rpc.calls import Call, CallState, Request
 from pushsum.wire.messages.handover import Confirmation
@@ -74,7 +76,7 @@ class JoinGossip:
         self.merge_joins(self._find_revoked_joins(self._context.state.joins))
 
     def handle_request(self, request: Request[CallBody], body: JoinsRequest) -> None:
-        if joins := decode_joins(body.data):
+        if joins := self._decode_checked_joins(request.sender, body.data):
             self.merge_joins(joins)
             # A peer sends only its own join in a request, so the connection's certificate names that join.
             connection = self._context.connections.get_by_contact(request.sender)
@@ -140,9 +142,15 @@ class JoinGossip:
             for data in call.payloads:
                 # The neighbors of a peer that has just started have what it lacks.
                 has_just_started = self._context.uptime_s < _REPAIR_ROUNDS * self._context.clock.period_s
-                self.merge_joins(decode_joins(data), should_flood=not has_just_started)
+                self.merge_joins(self._decode_checked_joins(call.contact, data), should_flood=not has_just_started)
         except ProtocolError as error:
             self._context.refuse_peer(call.contact, error)
+
+    def _decode_checked_joins(self, sender: Contact, data: bytes) -> dict[int, Join]:
+        joins = decode_joins(data)
+        if (connection := self._context.connections.get_by_contact(sender)) is not None:
+            check_joins(connection, joins)
+        return joins
 
     def _toggle_digests(self, data: bytes) -> None:
         """Add or remove the encoded joins in `data`. Each row starts with the lowest byte of its id."""
