@@ -4,12 +4,19 @@ from dataclasses import replace
 
 import pytest
 
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.sums import Lane
 from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
+from pushsum.base.weights import to_units
+from pushsum.errors import ProtocolError
+from pushsum.roster.limit_checks import check_upload
 from pushsum.wire.messages.offers import OfferList
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
     create_swarm,
+    get_connection,
+    get_peer_id,
     restart_peer,
     submit_update,
     sum_counter,
@@ -96,15 +103,12 @@ def test_a_peer_resumes_after_a_renewal_has_lowered_its_limit_below_its_steps():
     assert not sum_counter(swarm, "connections_refused")
 
 
-def test_a_limited_peer_uploads_the_updates_of_a_heavier_leaver():
+def test_a_limited_successor_may_upload_the_update_of_a_heavier_leaver():
     swarm = create_limited_swarm(is_modified=False)
-    leaver = add_peer(swarm, "leaver", weight=97)
-    assert_converges_to(swarm, 1.0)
-    swarm.network.set_partition({"phone", "leaver"})
-    swarm.run_rounds(1)
-    submit_update(swarm, "leaver", 1.0)
-    assert leaver.hand_over(30 * swarm.period_s, is_permanent=True)
-    swarm.run_rounds(30)
-    swarm.network.heal()
-    assert_converges_to(swarm, 1.97)
-    assert not sum_counter(swarm, "connections_refused")
+    name = next(each for each in "ab" if get_connection(swarm, each, "phone"))
+    sender = get_connection(swarm, name, "phone")
+    own, inherited = (Manifest.from_range(get_peer_id(swarm, each), 1, 2) for each in ("phone", "a"))
+    check_upload(sender, Lane.UPDATE, inherited, to_units(100), has_update=True)
+    for lane, manifest in ((Lane.UPDATE, own), (Lane.STEP, inherited)):
+        with pytest.raises(ProtocolError, match="at most 10, got 100"):
+            check_upload(sender, lane, manifest, to_units(100), has_update=True)

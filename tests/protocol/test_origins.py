@@ -6,11 +6,15 @@ import pytest
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.origins import BranchOrigin, are_compatible, subtract_labels
 from pushsum.accounts.parts import Part
+from pushsum.accounts.records import BranchInstalled
+from pushsum.accounts.sums import encode_values
+from tests.protocol.faults import expect_failure, record_messages, set_owner
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
     create_swarm,
     restart_peer,
+    wait_until,
 )
 from tests.training.simulated_peer import Phone
 
@@ -123,6 +127,40 @@ def test_no_step_on_the_discarded_model_counts_if_trainers_continue_through_the_
     assert all(phone.model["w"] == pytest.approx(41.0, rel=0.01) for phone in phones)
 
 
+def test_an_owner_takes_no_step_from_a_peer_that_has_yet_to_download_the_model():
+    swarm, _, _ = create_sides(2, 1)
+    swarm.devices["y"].stop()
+    swarm.run_rounds(5)
+    swarm.network.heal()
+    record_messages(swarm, lambda sender, receiver, phase: (receiver, phase) == ("x", "block"))
+    wait_until(swarm, lambda: swarm.devices["a"].get_status().member_count == 4, 40)
+    swarm.run_rounds(3)
+    assert not swarm.devices["x"].get_status().origin_change_count
+    update_id = submit_step(swarm, "x", 30.0)
+    swarm.run_rounds(5)
+    swarm.network.heal()
+    assert_model_becomes(swarm, 3.0)
+    assert list_scales(swarm, [("x", update_id)]) == [0]
+
+
+def test_a_collection_ends_when_its_owner_gets_a_model_with_another_origin():
+    swarm, _, _ = create_sides(2, 1)
+    set_owner(swarm, "x")
+    sent = record_messages(
+        swarm,
+        lambda sender, receiver, phase: (
+            (sender, phase) == ("y", "upload") and not swarm.devices["x"].get_status().origin_change_count
+        ),
+    )
+    submit_step(swarm, "y", 30.0)
+    wait_until(swarm, lambda: any(phase == "upload" for _, _, phase, _ in sent))
+    branches = enumerate(each.merged for each in swarm.devices["a"].state.replica.progress)
+    records = [BranchInstalled(index, each.header, encode_values(each.values)) for index, each in branches]
+    # Unlike a heal, this brings no other account, so x keeps its role.
+    swarm.devices["x"].call(lambda core, now: [core.node.writer.write_replica_record(each, True) for each in records])
+    assert_model_becomes(swarm, 3.0)
+
+
 @pytest.mark.parametrize(("model", "expected"), [(-50.0, 3.0), (1.0, 4.0)])
 def test_a_step_from_before_the_first_contact_counts_only_on_the_model_of_the_swarm(model, expected):
     swarm = create_old_swarm(OLD_NAMES)
@@ -133,6 +171,25 @@ def test_a_step_from_before_the_first_contact_counts_only_on_the_model_of_the_sw
     swarm.run_rounds(10)
     assert_model_becomes(swarm, expected)
     assert bool(swarm.devices["late"].get_receipt(update_id).scale) == (model == 1.0)
+
+
+@pytest.mark.parametrize(
+    "is_replaced", [False, pytest.param(True, marks=expect_failure("W283: it is a partition from the start"))]
+)
+def test_newcomers_with_the_initial_model_of_a_sleeping_swarm_do_not_dilute_its_training(is_replaced):
+    swarm = create_old_swarm("")
+    seed = swarm.add_seed("seed")
+    for names, value in ((OLD_NAMES, 1.0), (NEW_NAMES, 0.0)):
+        devices = [add_peer(swarm, name, 1.0, seeds=["seed"], nat_kind="home") for name in names]
+        swarm.run_rounds(10)
+        train_peers(swarm, names, 5, value)
+        for device in devices:
+            device.stop()
+        seed.stop(is_power_lost=True, destroys_disk=is_replaced)
+        seed.start()
+    for device in swarm.devices.values():
+        device.start()
+    assert_model_becomes(swarm, 6.0)
 
 
 @pytest.mark.parametrize("size", [1, 7, 5000, 100_000])

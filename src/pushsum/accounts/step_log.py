@@ -180,6 +180,10 @@ class StepLog:
     def find_factor(self, update_index: int) -> float | None:
         return next((factor for (first, last), factor in self.outcomes if first <= update_index <= last), None)
 
+    def has_forgotten(self, update_index: int) -> bool:
+        """Return whether that step is older than all `outcomes`."""
+        return bool(self.outcomes) and all(update_index < first for (first, _), _ in self.outcomes)
+
     def list_unfinished_indexes(self) -> list[IndexRange]:
         """Return the ranges of update indexes that the loss of this disk might remove from the progress."""
         ranges = (*(entry.update_indexes for entry in self.entries), self.unreplicated_indexes)

@@ -347,7 +347,8 @@ class ShareCore:
     def _add_finality(self, receipt: Receipt) -> Receipt:
         index = receipt.update_index
         if (label := self.state.receipts.find_step_label(index)) is not None:
-            receipt = replace(receipt, scale=receipt.scale * self.node.engine.steps.compute_kept_fraction(*label))
+            kept_fraction = self.node.engine.steps.compute_kept_fraction(index, *label)
+            receipt = replace(receipt, scale=receipt.scale * kept_fraction)
         is_retained = receipt.generation == self.state.generation_number and receipt.scale != 0
         is_final = self.node.engine.is_update_final(index) and not self.node.upgrade.is_update_open(index)
         return replace(receipt, is_final=is_retained and is_final)

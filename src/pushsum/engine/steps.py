@@ -47,15 +47,21 @@ class Steps:
         """The author id and the stop of the step that was saved last, which are equal in all stripes."""
         return self._context.state.peer_id, self._context.state.step_logs[0].issued_label
 
-    def compute_kept_fraction(self, author_id: int, stop: int) -> float:
-        """Return the fraction of the model's values in which no merge has discarded the step with that label."""
+    def compute_kept_fraction(self, update_index: int, author_id: int, stop: int) -> float:
+        """Return the fraction of a published step, which has that label, that no merge has discarded."""
         state = self._context.state
-        discarded_size = sum(
-            stripe.size
-            for stripe, progress in zip(state.stripes, state.progress, strict=True)
-            if progress.merged and progress.merged.header.discarded.count_labels(author_id, stop - 1, stop)
-        )
-        return 1 - discarded_size / state.schema.size
+        is_discarded = [
+            bool(each.merged and each.merged.header.discarded.count_labels(author_id, stop - 1, stop))
+            for each in state.progress
+        ]
+        if not any(is_discarded):
+            return 1.0
+        # The other stripes have usually dropped it. Once their logs have forgotten it, that is assumed.
+        sizes = [
+            stripe.size * (log.find_factor(update_index) != 0 and not log.has_forgotten(update_index))
+            for stripe, log in zip(state.stripes, state.step_logs, strict=True)
+        ]
+        return sum(size for size, each in zip(sizes, is_discarded, strict=True) if not each) / max(1, sum(sizes))
 
     def apply_limits(self, limits: DeviceLimits) -> None:
         """Drop the steps that exceed `limits`, and lower the recorded step weight. A renewal can have changed those."""
