@@ -1,10 +1,12 @@
 """What other peers and readers learn of one peer's metrics."""
 
+from dataclasses import fields
+
 import pytest
 
 from pushsum.metrics import author
 from pushsum.wire.messages.batches import MassRequest, MemberReply
-from pushsum.wire.messages.metrics import MetricSumsRequest
+from pushsum.wire.messages.metrics import Census, MetricSumsRequest
 from tests.metrics.support import (
     create_fleet,
     read_windows,
@@ -94,7 +96,7 @@ def test_a_name_with_too_few_contributors_is_in_no_upload(monkeypatch):
     swarm = create_fleet(LARGE_FLEET)
     record_losses(swarm, "ab")
     run_until_round(swarm, 13)
-    assert [len(each) for each in vectors] == [4] * 10
+    assert [len(each) for each in vectors] == [len(fields(Census))] * 10
 
 
 def test_a_neighbor_gives_no_cover_in_a_batch_of_two_and_the_exposure_is_counted():
