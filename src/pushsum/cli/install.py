@@ -25,6 +25,6 @@ def command(certificate_path: Path, key_path: Path | None, output_path: Path | N
     output_path = output_path or certificate_path.with_suffix(".credentials")
     identity = install_certificate(certificate, key_path or certificate_path.with_suffix(".key"), output_path)
     print_result(
-        {"name": identity.name, "path": output_path, "expires_at": identity.expires_at},
+        {"name": identity.name, "path": output_path, "expires_at": identity.expires_at, "limits": identity.limits},
         f"Wrote {output_path} for {identity.name}, valid until {identity.expires_at:%F}.",
     )

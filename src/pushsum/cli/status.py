@@ -22,6 +22,7 @@ _FIELDS_HIDDEN_IN_LIVE_VIEW = {
     *("round_period_s", "staleness_limit_rounds", "parameter_count", "joined_weight", "last_refusal"),
     *("address", "is_current", "is_stale", "rounds_since_mix"),
     *("settled_update_index", "is_waiting_for_batch", "trainer_count"),
+    *("max_weight", "is_steps_only", "origin_change_count"),
     *("member_count", "owned_stripe_count", "reachability", "relayed_connection_count"),
     *("generation", "pending_generation", "protocol_version", "incompatible_version", "incompatible_contact_count"),
     *("is_throttled", "is_budget_spent", "budget_remaining_s", "credentials_error"),
