@@ -53,7 +53,8 @@ def example_environment(tmp_path_factory):
 
 @pytest.mark.parametrize("page", sorted(page for page, text in PAGES.items() if extract_scripts(text)))
 def test_examples_run(page, tmp_path, example_environment):
-    create_swarm(tmp_path / "swarm", SwarmSettings(round_period_s=0.05))
+    # At these short rounds, the default limit would make an estimate stale after 2 s.
+    create_swarm(tmp_path / "swarm", SwarmSettings(round_period_s=0.05, staleness_limit_rounds=10_000))
     for name in ("phone", "laptop"):
         enroll_device(tmp_path / "swarm", name, tmp_path / f"{name}.credentials")
     (tmp_path / "examples").symlink_to(ROOT / "examples")

@@ -9,9 +9,10 @@ from tests.training.fleet import Fleet
 
 
 @pytest.fixture
-def swarm(request, swarm_factory):
-    # The default limit is 2 s at the tests' round period, and a framework's lazy imports can take longer than that.
-    return swarm_factory(staleness_limit_rounds=10_000) if "join_trainer" in request.fixturenames else swarm_factory()
+def swarm(swarm_factory):
+    # The default limit is 2 s at the tests' round period. A framework's lazy imports can take longer than that, and a
+    # trainer saves an update early once half of it has passed.
+    return swarm_factory(staleness_limit_rounds=10_000)
 
 
 @pytest.fixture

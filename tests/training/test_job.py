@@ -15,11 +15,6 @@ UNPACED = pushsum.TrainerSettings(min_update_interval_rounds=0)
 
 
 @pytest.fixture
-def swarm(swarm_factory):
-    return swarm_factory(staleness_limit_rounds=10_000)
-
-
-@pytest.fixture
 def run_job(tmp_path, credentials_path):
     defaults = {"credentials": credentials_path, "listen": "127.0.0.1:0", "max_round_count": 1, "settings": UNPACED}
     return lambda *arguments, **options: pushsum.run_training_job(
