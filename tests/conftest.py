@@ -7,6 +7,7 @@ import signal
 import socket
 from pathlib import Path
 
+import hypothesis
 import pytest
 
 from pushsum.identity.authority import create_swarm, enroll_device
@@ -15,6 +16,10 @@ from pushsum.testing.nat_lab.lab import LabUnavailableError, NatLab
 
 # A shell starts background jobs with SIGINT ignored, and the processes that tests interrupt would inherit that.
 signal.signal(signal.SIGINT, signal.default_int_handler)
+
+# This health check limits the time that generating an example takes, which depends on the machine's load.
+hypothesis.settings.register_profile("untimed", suppress_health_check=[hypothesis.HealthCheck.too_slow])
+hypothesis.settings.load_profile("untimed")
 
 # These run only the simulator, for a minute or more each. The runs at other library versions leave them out, and keep
 # the shorter simulations, the fault search and the modules that test rounding, parsing or storage.
