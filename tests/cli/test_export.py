@@ -62,17 +62,33 @@ def test_an_unreadable_metadata_source_is_refused(run_command, tmp_path, content
     assert "cannot read --metadata-from" in run_command("export", *arguments, exit_code=1)["message"]
 
 
-def test_a_public_checkpoint_round_trips_through_transformers(serve_checkpoint, run_command, tmp_path):
-    transformers = pytest.importorskip("transformers")
-    import accelerate.utils
+@pytest.fixture(params=["generated", "public"])
+def checkpoint_directory(request, tmp_path_factory):
+    transformers, directory = pytest.importorskip("transformers"), tmp_path_factory.mktemp("checkpoint")
     from huggingface_hub import hf_hub_download
+
+    if request.param == "generated":
+        config = transformers.BertConfig(vocab_size=50, hidden_size=12, num_hidden_layers=2, intermediate_size=24)
+        transformers.BertModel(config).save_pretrained(directory)
+        return directory
+    for name in ("model.safetensors", "config.json"):
+        try:
+            (directory / name).symlink_to(hf_hub_download(CHECKPOINT_NAME, name))
+        except Exception as error:  # The hub's errors and those of its HTTP client have no common base class.
+            pytest.skip(f"cannot download {name} of {CHECKPOINT_NAME}: {error!r}")
+    return directory
+
+
+def test_a_checkpoint_round_trips_through_transformers(checkpoint_directory, serve_checkpoint, run_command, tmp_path):
+    import accelerate.utils
+    import transformers
 
     from tests.training.torch_support import torch
 
-    socket_path = serve_checkpoint(hf_hub_download(CHECKPOINT_NAME, "model.safetensors"))
-    shutil.copy(hf_hub_download(CHECKPOINT_NAME, "config.json"), tmp_path)
+    socket_path = serve_checkpoint(checkpoint_directory / "model.safetensors")
+    shutil.copy(checkpoint_directory / "config.json", tmp_path)
     run_command("export", socket_path, tmp_path / "model.safetensors")
-    expected_state = transformers.AutoModel.from_pretrained(CHECKPOINT_NAME).state_dict()
+    expected_state = transformers.AutoModel.from_pretrained(checkpoint_directory).state_dict()
     actual_state = transformers.AutoModel.from_pretrained(tmp_path).state_dict()
     torch.testing.assert_close(actual_state, expected_state)
     # Unlike transformers 5, accelerate checks the format.
