@@ -6,6 +6,7 @@ import json
 import os
 import subprocess
 import sys
+from collections.abc import Sized
 from pathlib import Path
 
 from pushsum.identity.credentials import load_credentials
@@ -29,6 +30,11 @@ class RemoteEndpoint(subprocess.Popen):
     def call(self, *request):
         print(json.dumps(request), file=self.stdin, flush=True)
         return json.loads(self.stdout.readline())
+
+
+def describe_value(value):
+    """Return the length of a frame, or else the `repr` of a value that JSON cannot encode."""
+    return len(value) if isinstance(value, Sized) else repr(value)
 
 
 async def serve_calls(credentials_path):
@@ -57,8 +63,7 @@ async def serve_calls(credentials_path):
     while line := await asyncio.to_thread(sys.stdin.readline):
         name, *arguments = json.loads(line)
         result = (functions.get(name) or getattr(transport, name))(*arguments)
-        # A frame is reported as its length.
-        print(json.dumps(await result if asyncio.iscoroutine(result) else result, default=len), flush=True)
+        print(json.dumps(await result if asyncio.iscoroutine(result) else result, default=describe_value), flush=True)
 
 
 if __name__ == "__main__":
