@@ -37,7 +37,8 @@ MEMBER_NAMES = {
     ReplicaRecord: """
         ContributionAdded EntrySealed SlotsAdded EntryAdded BlockApplied BlockReplicated AccountInstalled
         JoinsMerged PeerIdReplaced JoinAdopted GenerationStarted StepSaved StepDropped StepBlockApplied
-        StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved""",
+        StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved
+        StepsCombined""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

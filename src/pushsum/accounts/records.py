@@ -149,6 +149,14 @@ class StepDropped:
 
 
 @dataclass(frozen=True, slots=True)
+class StepsCombined:
+    """The steps with the labels of `entry_id` go into one upload."""
+
+    stripe_index: int
+    entry_id: EntryId
+
+
+@dataclass(frozen=True, slots=True)
 class StepLent:
     """The oldest step goes to a batch of slow trainers."""
 
@@ -209,6 +217,7 @@ ReplicaRecord = (
     | AdoptionAdded
     | StepLent
     | RemainderSaved
+    | StepsCombined
 )
 
 
@@ -264,13 +273,21 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
 
 def _apply_step_record(
     state: ReplicaState,
-    record: StepSaved | StepDropped | StepLent | StepBlockApplied | StepBlockReplicated | BranchInstalled,
+    record: StepSaved
+    | StepsCombined
+    | StepDropped
+    | StepLent
+    | StepBlockApplied
+    | StepBlockReplicated
+    | BranchInstalled,
 ) -> None:
     index = record.stripe_index
     stripe, log, progress = state.stripes[index], state.step_logs[index], state.progress[index]
     match record:
         case StepSaved():
             state.step_logs[index] = log.add_entry(record.entry, stripe.bounds)
+        case StepsCombined(_, entry_id):
+            state.step_logs[index] = log.mark_combined(entry_id.author_id, entry_id.start, entry_id.stop)
         case StepDropped():
             state.step_logs[index] = log.drop_oldest()
         case StepLent():
@@ -287,6 +304,10 @@ def _apply_step_record(
                 previous, progress = progress, progress.apply_block(block, mass, projector, row_weights)
                 added = block.expand_manifest(previous.find_parent(block).header.manifest).manifest
                 state.step_logs[index] = log.keep_unsent_rows(state.peer_id, added, projector, stripe.bounds)
+            if log.dropped:
+                added = block.expand_manifest(state.progress[index].find_parent(block).header.manifest).manifest
+                manifest = progress.branches[block.head.chain_id].header.manifest
+                state.step_logs[index] = state.step_logs[index].revise_dropped(added, manifest, block.divisor)
             divisors = {entry.stop: block.divisor for entry in log.entries}
             _set_progress(state, index, progress, block.head.chain_id, divisors, is_own=is_own)
         case BranchInstalled(_, header, data, divisors):
@@ -297,6 +318,10 @@ def _apply_step_record(
             # It does not show which rows of the remainder went with a step, and none may be sent twice.
             if installed.count_labels(state.peer_id) > progress.count_labels(state.peer_id):
                 state.step_logs[index] = replace(log, remainder=create_zero_mass())
+            # The divisor of the branch's last block stands in for that of a dropped step.
+            state.step_logs[index] = state.step_logs[index].revise_dropped(
+                header.manifest, header.manifest, header.divisor
+            )
             _set_progress(state, index, installed, header.head.chain_id, divisors)
 
 

@@ -3,6 +3,7 @@
 An upload starts at the stop that the replica has, so a dropped step leaves no gap, and an author's labels in a branch
 are one range. Only a step that is lent to a batch of slow trainers can be published after later ones.
 In pairs, a block can have only a part of an entry. The entry then stays, and its rest precedes all later steps.
+A dropped step may still be in a sum, or in a branch behind a partition, so the log keeps its labels for its receipt.
 """
 
 from dataclasses import dataclass, field, replace
@@ -20,6 +21,7 @@ from pushsum.compression.projection import Projector
 # Later steps are added to the last entry, which is not uploaded while the log is full.
 MAX_STEP_ENTRY_COUNT = 4
 _MAX_OUTCOME_COUNT = 64
+_MAX_DROPPED_COUNT = 2 * MAX_STEP_ENTRY_COUNT
 # After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
 MAX_REMAINDER_AGE_BLOCKS = 64
 
@@ -51,6 +53,8 @@ class StepEntry:
     is_lent: bool = False
     # Its origin is incompatible with the replica's present one, so it is dropped like a stale step.
     has_other_origin: bool = False
+    # The greatest stop of an upload that has had it together with later entries, or 0.
+    upload_stop: Label = 0
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""
@@ -96,6 +100,8 @@ class StepLog:
     last_step_block_count: int = 0
     # How often a branch with an incompatible origin has replaced the stripe's model.
     origin_change_count: int = 0
+    # The latest entries that were dropped before a branch had them whole, without their values.
+    dropped: tuple[StepEntry, ...] = ()
 
     def add_entry(self, entry: StepEntry, bounds: Bounds) -> "StepLog":
         entries, entry = self.entries, replace(entry, start=self.issued_label)
@@ -171,14 +177,48 @@ class StepLog:
     def lend_oldest(self) -> "StepLog":
         return replace(self, entries=(replace(self.entries[0], is_lent=True), *self.entries[1:]))
 
+    def mark_combined(self, author_id: int, start: int, stop: int) -> "StepLog":
+        """Note that one upload has all entries of `author_id` from `start` up to `stop`."""
+        entries = (
+            replace(each, upload_stop=stop) if each.author_id == author_id and start < each.stop < stop else each
+            for each in self.entries
+        )
+        return replace(self, entries=tuple(entries))
+
     def drop_oldest(self) -> "StepLog":
-        return self._drop_entries(list(self.entries[:1]))
+        """Also drop the entries that have shared an upload with it.
+
+        A new upload of those would have the labels of the old one, and a branch would not show which of the two it has.
+        """
+        first, dropped = self.entries[0], [self.entries[0]]
+        for entry in self.entries[1:]:
+            if entry.author_id == first.author_id and any(entry.stop <= each.upload_stop for each in dropped):
+                dropped.append(entry)
+        labels = (replace(each, data=b"", grid_steps=(), peaks=(), rms=()) for each in dropped)
+        return replace(self._drop_entries(dropped), dropped=(*self.dropped, *labels)[-_MAX_DROPPED_COUNT:])
+
+    def revise_dropped(self, added: Manifest, manifest: Manifest, divisor: float) -> "StepLog":
+        """Correct the outcomes of the dropped entries in `added`, which has joined `manifest` with `divisor`.
+
+        An upload with a later stop than any of theirs has their labels, but not their mass.
+        """
+        dropped = tuple(
+            each.record_publication(manifest, divisor)
+            if each.stop <= added.get_stop(each.author_id) <= max(each.stop, each.upload_stop)
+            else each
+            for each in self.dropped
+        )
+        revised = [
+            (new.update_indexes, new.factor) for old, new in zip(self.dropped, dropped, strict=True) if new != old
+        ]
+        return replace(self, dropped=dropped, outcomes=(*self.outcomes, *revised)[-_MAX_OUTCOME_COUNT:])
 
     def mark_replicated(self) -> "StepLog":
         return replace(self, unreplicated={}, unreplicated_indexes=None)
 
     def find_factor(self, update_index: int) -> float | None:
-        return next((factor for (first, last), factor in self.outcomes if first <= update_index <= last), None)
+        outcomes = reversed(self.outcomes)
+        return next((factor for (first, last), factor in outcomes if first <= update_index <= last), None)
 
     def has_forgotten(self, update_index: int) -> bool:
         """Return whether that step is older than all `outcomes`."""

@@ -301,7 +301,12 @@ class ShareNode:
             self.writer.write_record(self.clock.build_record(), sync=True)
 
     def _settle_steps(self) -> None:
-        """Give each step that has left the engine's logs its real scale."""
+        """Give each step that has left the engine's logs its real scale, and correct that of a dropped step."""
+        revised = self.engine.steps.take_revised_steps()
+        for each in list(self.state.receipts.recent.values()) if revised else ():
+            if each.update_index in revised and each.update_id not in self.state.pending_steps:
+                scale = self.engine.steps.get_step_scale(each.update_index, revised[each.update_index])
+                self.writer.write_record(StepSettled(each.update_id, scale))
         for update_id, step_weight in list(self.state.pending_steps.items()):
             receipt = self.state.receipts.recent.get(update_id)
             if receipt is not None and self.engine.steps.is_step_pending(receipt.update_index):

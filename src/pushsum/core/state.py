@@ -239,7 +239,7 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
             state.receipts.add_step_label(*label)
             state.pending_steps[update_id] = step_weight
         case StepSettled(update_id, scale):
-            del state.pending_steps[update_id]
+            state.pending_steps.pop(update_id, None)
             if (settled := state.receipts.recent.get(update_id)) is not None and scale is not None:
                 state.receipts.recent[update_id] = replace(settled, scale=scale)
         case CheckpointSaved(checkpoint):

@@ -9,7 +9,7 @@ from pushsum.accounts.joins import MAX_JOIN_VERSION
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.limits import BoundedDict
-from pushsum.base.weights import to_units
+from pushsum.base.weights import to_float, to_units
 from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
@@ -35,6 +35,7 @@ class Steps:
         self._joins = joins
         self._activity = activity
         self._min_label = min_label
+        self._seen_dropped = [log.dropped for log in context.state.step_logs]
         # By update index, when this run has saved each step that has no outcome yet.
         self._saved_times = BoundedDict[int, float](_MAX_TIMED_STEP_COUNT)
 
@@ -120,6 +121,18 @@ class Steps:
         """Return the real scale of a recent step, once each stripe has published or dropped it."""
         factors = [log.find_factor(update_index) for log in self._context.state.step_logs]
         return None if None in factors else self._compute_scale(step_weight, [each or 0.0 for each in factors])
+
+    def take_revised_steps(self) -> dict[int, float]:
+        """Return by update index the weight of each dropped step that a branch has shown since the last call."""
+        previous, self._seen_dropped = self._seen_dropped, [log.dropped for log in self._context.state.step_logs]
+        return {
+            index: to_float(entry.weight_units)
+            for old, new in zip(previous, self._seen_dropped, strict=True)
+            if old is not new
+            for entry in new
+            if entry.factor and entry not in old
+            for index in range(entry.update_indexes[0], entry.update_indexes[1] + 1)
+        }
 
     def find_released_index(self, update_count: int) -> int:
         """Return the index up to which each of this disk's `update_count` updates is published or lent."""

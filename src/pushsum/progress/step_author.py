@@ -6,11 +6,11 @@ from functools import partial, reduce
 
 import numpy as np
 
-from pushsum.accounts.author_log import IndexRange
+from pushsum.accounts.author_log import EntryId, IndexRange
 from pushsum.accounts.grid import compute_training_steps, find_fine_segments, find_large_segments
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
-from pushsum.accounts.records import StepDropped, StepLent, StepSaved
+from pushsum.accounts.records import StepDropped, StepLent, StepSaved, StepsCombined
 from pushsum.accounts.step_log import StepEntry, StepLog, combine_bounds, combine_rms
 from pushsum.accounts.sums import Lane, SumHeader, Term, add_masses, decode_mass
 from pushsum.aggregation.uploader import Upload
@@ -148,9 +148,10 @@ class StepAuthor:
 
     def drop_oldest_step(self, counter_name: str) -> None:
         """The first stripe that drops a step counts it."""
-        update_index, logs = self.log.entries[0].update_indexes[0], self._context.state.step_logs
-        self._context.counters[counter_name] += all(log.find_factor(update_index) != 0 for log in logs)
+        entries, logs = self.log.entries, list(self._context.state.step_logs)
         self._context.save_record(StepDropped(self._stripe.index))
+        for entry in entries[: len(entries) - len(self.log.entries)]:
+            self._context.counters[counter_name] += all(log.find_factor(entry.update_indexes[0]) != 0 for log in logs)
 
     def take_offer(self, offerer: Offerer) -> EntryOffer | None:
         """Return the offer to send now, if any."""
@@ -206,9 +207,7 @@ class StepAuthor:
         terms = (Term(part, header.weight_units, mass),)
         # In pairs, the upload can be the rest of a step.
         mass = terms[0].compute_mass()
-        upload = Upload(
-            kind, header, mass, True, lambda: all(each in self.log.entries for each in entries), terms, segments, extent
-        )
+        upload = Upload(kind, header, mass, True, partial(self._commit_upload, entries), terms, segments, extent)
         return replace(
             upload, record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries])
         )
@@ -221,6 +220,15 @@ class StepAuthor:
     def _create_kind(self) -> UploadKind:
         digest = self._replica.progress.origin_digest
         return UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch, model_digest=digest)
+
+    def _commit_upload(self, entries: list[StepEntry]) -> bool:
+        """Return whether the log still has `entries`. If they are several, save that they share an upload."""
+        if not all(each in self.log.entries for each in entries):
+            return False
+        first, stop = entries[0], entries[-1].stop
+        if any(each.upload_stop < stop for each in entries[:-1]):
+            self._context.save_record(StepsCombined(self._stripe.index, EntryId(first.author_id, first.stop - 1, stop)))
+        return True
 
     def _compute_mass(
         self, entries: list[StepEntry], header: SumHeader, projection: Projection | None

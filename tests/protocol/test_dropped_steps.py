@@ -1,0 +1,66 @@
+"""A step that its author drops as stale may already be in a block. Its receipt then gets the real scale."""
+
+import pytest
+
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from tests.protocol.faults import record_messages, set_owner
+from tests.protocol.support import create_swarm, restart_peer, submit_update, wait_until
+
+STALENESS_LIMIT_ROUNDS = 6
+
+
+def train_until(swarm, names, condition):
+    for _ in range(8 * STALENESS_LIMIT_ROUNDS):
+        for name in names:
+            submit_update(swarm, name, 0.1, as_step=True)
+        if swarm.run_rounds(1, condition):
+            return
+    raise AssertionError("the condition is still false")
+
+
+def isolate_owner_with_steps(step_count):
+    """Return a swarm whose stopped owner "a" alone has a block with steps of "b", and the ids of those steps."""
+    swarm = create_swarm("abcd", stripe_count=1, staleness_limit_rounds=STALENESS_LIMIT_ROUNDS)
+    submit_update(swarm, "c", 0.1, as_step=True)
+    wait_for_convergence(swarm)
+    set_owner(swarm, "a")
+    sent = record_messages(swarm, lambda sender, receiver, phase: sender == "a" and phase == "block")
+    step_ids = [submit_update(swarm, "b", 1.0, as_step=True).update_id for _ in range(step_count)]
+    wait_until(swarm, lambda: any(each[0] == "a" and each[2] == "block" for each in sent))
+    swarm.devices["a"].stop()
+    swarm.devices["b"].stop()
+    swarm.network.intercept = None
+    return swarm, step_ids
+
+
+def list_scales(swarm, step_ids):
+    return [swarm.devices["b"].node.core.get_receipt(each).scale for each in step_ids]
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("step_count", [1, 2])
+def test_a_dropped_step_that_returns_with_its_owner_gets_a_scale(step_count, has_restart):
+    swarm, step_ids = isolate_owner_with_steps(step_count)
+    progress = swarm.devices["c"].state.replica.progress
+    block_count = progress[0].block_count + 2 * STALENESS_LIMIT_ROUNDS
+    train_until(swarm, "cd", lambda: progress[0].block_count > block_count)
+    swarm.devices["b"].start()
+    wait_until(swarm, lambda: not any(list_scales(swarm, step_ids)))
+    if has_restart:
+        restart_peer(swarm, "b")
+    swarm.devices["a"].start()
+    wait_for_convergence(swarm)
+    assert all(list_scales(swarm, step_ids))
+
+
+def test_a_later_step_does_not_revive_the_receipt_of_a_dropped_one():
+    swarm, step_ids = isolate_owner_with_steps(1)
+    swarm.destroy_disk("a")
+    progress = swarm.devices["c"].state.replica.progress
+    block_count = progress[0].block_count + 2 * STALENESS_LIMIT_ROUNDS
+    train_until(swarm, "cd", lambda: progress[0].block_count > block_count)
+    swarm.devices["b"].start()
+    wait_until(swarm, lambda: not any(list_scales(swarm, step_ids)))
+    step_ids.append(submit_update(swarm, "b", 1.0, as_step=True).update_id)
+    wait_for_convergence(swarm)
+    assert [scale > 0 for scale in list_scales(swarm, step_ids)] == [False, True]
