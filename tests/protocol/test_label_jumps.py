@@ -1,29 +1,123 @@
-"""An unnoticed restore issues new labels, also if the wall clock is behind those on the disk."""
+"""Two copies of a disk keep their updates apart, whatever their wall clocks, and manifests stay small."""
 
 import pytest
 
 from pushsum.testing.simulator.violations import PromiseViolationError
-from tests.protocol.faults import expect_failure
-from tests.protocol.support import assert_converges_to, create_swarm, find_non_owner, restart_peer, submit_update
-
-
-@pytest.mark.parametrize(
-    "has_restarted",
-    [False, pytest.param(True, marks=expect_failure("L160: the original's labels cover it", PromiseViolationError))],
+from tests.protocol.faults import expect_failure, get_counters
+from tests.protocol.support import (
+    assert_converges_to,
+    create_swarm,
+    find_non_owner,
+    get_peer_id,
+    restart_peer,
+    submit_update,
 )
-def test_an_update_after_a_restore_with_an_earlier_clock_counts(has_restarted):
+
+HOUR_S = 3600.0
+
+
+def create_swarm_with_update():
+    """Return a swarm at 2, and the author of its update."""
     swarm = create_swarm("abcd", stripe_count=1)
     name = find_non_owner(swarm)
     submit_update(swarm, name, 4.0)
     assert_converges_to(swarm, 2.0)
+    return swarm, name
+
+
+def run_with_updates(swarm, name, run_kinds, value):
+    """Restart an hour later for each "c" (current) or "o" (offline), and add 1 to `value`. Return the new average."""
+    for index, kind in enumerate(run_kinds):
+        restart_peer(swarm, name, wall_error_s=(index + 1) * HOUR_S)
+        if kind == "c":
+            assert_converges_to(swarm, value + index)
+        submit_update(swarm, name, 4.0)
+        assert_converges_to(swarm, value + index + 1)
+    return value + len(run_kinds)
+
+
+@pytest.mark.parametrize("offline_run_count", [1, 2])
+@pytest.mark.parametrize("wall_error_s", [-1e6, 0.5 * HOUR_S, 1.5 * HOUR_S, 1e6])
+@pytest.mark.parametrize("run_kinds", ["", "c", "o", "ccccc", "ocococ"])
+def test_an_update_after_an_unnoticed_restore_counts(run_kinds, wall_error_s, offline_run_count):
+    check_update_after_restore(run_kinds, wall_error_s, offline_run_count)
+
+
+@expect_failure("L160: the original has filled the gap of the copy's labels", PromiseViolationError)
+def test_an_update_after_an_unnoticed_restore_counts_after_many_offline_runs_of_the_original():
+    check_update_after_restore("ooooo", -1e6, 1)
+
+
+def check_update_after_restore(run_kinds, wall_error_s, offline_run_count):
+    swarm, name = create_swarm_with_update()
     backup = swarm.take_backup(name)
-    if has_restarted:
-        restart_peer(swarm, name)
+    value = run_with_updates(swarm, name, run_kinds, 2.0)
     submit_update(swarm, name, 4.0)
-    assert_converges_to(swarm, 3.0)
+    assert_converges_to(swarm, value := value + 1)
     swarm.network.set_offline(name, True)
-    swarm.restore_backup(backup, name, keeps_identity=True).start(wall_error_s=-1e6)
-    submit_update(swarm, name, 8.0)
-    restart_peer(swarm, name, wall_error_s=-1e6)
+    swarm.restore_backup(backup, name, keeps_identity=True).start(wall_error_s=wall_error_s)
+    for _ in range(offline_run_count):
+        submit_update(swarm, name, 8.0)
+        restart_peer(swarm, name, wall_error_s=wall_error_s)
     swarm.network.set_offline(name, False)
+    assert_converges_to(swarm, value + 2 * offline_run_count)
+
+
+@pytest.mark.parametrize("keeps_identity", [False, True])
+@pytest.mark.parametrize("run_kinds", ["", "ccc", "ooo", "oooo", "oooooo"])
+def test_an_offline_update_in_a_backup_counts_once_however_old_that_is(run_kinds, keeps_identity):
+    swarm, name = create_swarm_with_update()
+    restart_peer(swarm, name)
+    submit_update(swarm, name, 4.0)
+    backup = swarm.take_backup(name)
+    assert_converges_to(swarm, 3.0)
+    value = run_with_updates(swarm, name, run_kinds, 3.0)
+    swarm.restore_backup(backup, name, keeps_identity=keeps_identity).start()
+    assert_converges_to(swarm, value)
+
+
+def test_a_restored_snapshot_does_not_cover_the_update_of_a_later_copy():
+    swarm, name = create_swarm_with_update()
+    snapshot = swarm.take_backup(name)
+    swarm.network.set_offline(name, True)
+    submit_update(swarm, name, 4.0)
+    later_backup = swarm.take_backup(name)
+    swarm.restore_backup(snapshot, name, keeps_identity=True).start()
+    swarm.network.set_offline(name, False)
+    assert_converges_to(swarm, 2.0)
+    submit_update(swarm, name, 8.0)
+    assert_converges_to(swarm, 4.0)
+    swarm.add_host("copy", ["a", "b"])
+    swarm.restore_backup(later_backup, "copy").start()
     assert_converges_to(swarm, 5.0)
+
+
+@pytest.mark.parametrize(("run_kinds", "row_count"), [("c" * 6, 2), ("o" * 8, 5), ("co" * 6, 6)])
+def test_the_rows_of_an_author_are_bounded_and_cost_no_upload(run_kinds, row_count):
+    swarm, name = create_swarm_with_update()
+    run_with_updates(swarm, name, run_kinds, 2.0)
+    manifest = swarm.devices[name].state.replica.accounts[0].total.manifest
+    assert len(manifest.list_ranges(get_peer_id(swarm, name))) == row_count
+    assert get_counters(swarm, name)["uploads"] <= 2
+
+
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_a_copy_with_an_update_that_its_original_has_lost_repeats_no_earlier_update(is_copy_first):
+    swarm, name = create_swarm_with_update()
+    swarm.add_host("copy", ["a", "b"])
+    swarm.network.set_offline(name, True)
+    submit_update(swarm, name, 4.0)
+    device = swarm.devices[name]
+    synced = swarm.take_backup(name)
+    device.arm_crash("kill", 2)
+    assert submit_update(swarm, name, 0.0) is None
+    copy = swarm.restore_backup(swarm.take_backup(name), "copy")
+    # A power loss that keeps no unsynced sector.
+    device = swarm.restore_backup(synced, name, keeps_identity=True)
+    swarm.network.set_offline(name, False)
+    for each in (copy, device) if is_copy_first else (device, copy):
+        each.start()
+        assert_converges_to(swarm, 3.0)
+    assert (copy.state.receipts.count, device.state.receipts.count) == (3, 2)
+    submit_update(swarm, name, 4.0)
+    assert_converges_to(swarm, 4.0)

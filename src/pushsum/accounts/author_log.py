@@ -12,6 +12,7 @@ from typing import Annotated
 import numpy as np
 
 from pushsum.accounts.account import Remainder
+from pushsum.accounts.gaps import is_range_foreign
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
 from pushsum.accounts.sums import (
@@ -96,6 +97,8 @@ class Entry:
     slots: Heights = field(default_factory=dict)
     # This disk's receipts that it stands for. None for a rounding remainder, and for a leaver's entry.
     update_indexes: IndexRange | None = None
+    # Whether its run has left the label before it unused, and it has not been uploaded. See `gaps.py`.
+    follows_gap: bool = False
 
     @property
     def header(self) -> SumHeader:
@@ -104,6 +107,10 @@ class Entry:
     @cached_property
     def model_digest(self) -> int:
         return compute_model_digest(self.data) if self.lane is Lane.SHARED_MODEL else 0
+
+    def is_foreign_in(self, manifest: Manifest) -> bool:
+        """Return whether `manifest` has its labels from another copy of the disk, and so without its mass."""
+        return self.follows_gap and is_range_foreign(manifest, self.entry_id.author_id, self.entry_id.start)
 
     def decode_sum(self, bounds: Bounds) -> Sum:
         if self.lane is Lane.SHARED_MODEL:
@@ -139,6 +146,10 @@ class AuthorLog:
     first_factor: float = 1.0
     # By block id, the encoded remainders of rounded blocks that this peer keeps, as their owner or for that.
     block_remainders: dict[Identifier, bytes] = field(default_factory=dict)
+    # `Entry.follows_gap` for the unsealed mass.
+    has_gap: bool = False
+    # The last entry with updates when this directory was found to be a copy.
+    copied_id: EntryId | None = None
 
     @property
     def unsealed_mass(self) -> Float64Array:
@@ -163,17 +174,31 @@ class AuthorLog:
             has_had_update=self.has_had_update or indexes[1] > 0,
         )
 
+    def skip_labels(self, start: int) -> "AuthorLog":
+        """Let the next entry begin at `start`, unless it has begun."""
+        if self.unsealed_indexes is not None or start <= self.next_label:
+            return self
+        return replace(self, sealed_label=start, next_label=start, has_gap=True)
+
     def seal_entry(self, author_id: int, lane: Lane, weight_units: int, data: bytes, bounds: Bounds) -> "AuthorLog":
         """Move the mass that `data` encodes from the unsealed mass to a new entry."""
         stop, indexes = max(self.next_label, self.sealed_label + 1), self.unsealed_indexes
         has_update = lane is Lane.UPDATE and bool(indexes and indexes[1])
-        entry = Entry(EntryId(author_id, self.sealed_label, stop), lane, weight_units, has_update, data, {}, indexes)
+        entry_id = EntryId(author_id, self.sealed_label, stop)
+        entry = Entry(entry_id, lane, weight_units, has_update, data, {}, indexes, self.has_gap)
         sealed_mass = create_zero_mass() if lane is Lane.SHARED_MODEL else decode_mass(data, bounds)
         remainder = self.unsealed_mass
         if len(sealed_mass):
             remainder = np.subtract(remainder if len(remainder) else 0.0, sealed_mass, out=sealed_mass)
         log = self.replace_unsealed_mass(compact_mass(remainder))
-        return replace(log, entries=(*self.entries, entry), sealed_label=stop, next_label=stop, unsealed_indexes=None)
+        return replace(
+            log,
+            entries=(*self.entries, entry),
+            sealed_label=stop,
+            next_label=stop,
+            unsealed_indexes=None,
+            has_gap=False,
+        )
 
     def replace_mass(self, entry_id: EntryId, lane: Lane, data: bytes) -> "AuthorLog":
         entries = (replace(each, lane=lane, data=data) if each.entry_id == entry_id else each for each in self.entries)
@@ -215,15 +240,40 @@ class AuthorLog:
             if key in self.block_remainders
         ]
 
-    def add_slots(self, entry_ids: tuple[EntryId, ...], slots: Heights) -> "AuthorLog":
+    def add_slots(self, entry_ids: tuple[EntryId, ...], slots: Heights, *, is_upload: bool = False) -> "AuthorLog":
+        """`is_upload` is whether the author has caught up, and sends the entries now."""
         entries = (
-            replace(entry, slots=merge_heights(entry.slots, slots)) if entry.entry_id in entry_ids else entry
+            replace(entry, slots=merge_heights(entry.slots, slots), follows_gap=entry.follows_gap and not is_upload)
+            if entry.entry_id in entry_ids
+            else entry
             for entry in self.entries
         )
         return replace(self, entries=tuple(entries))
 
     def add_entry(self, entry: Entry) -> "AuthorLog":
         return self if entry.entry_id in self.list_entry_ids() else replace(self, entries=(*self.entries, entry))
+
+    def unseal_foreign_entries(self, manifest: Manifest, bounds: Bounds) -> "AuthorLog":
+        """Give new labels to this disk's updates whose labels `manifest` has from another copy of the disk."""
+        log = self
+        for entry in self.entries:
+            if entry.update_indexes and entry.is_foreign_in(manifest):
+                log = replace(log, entries=tuple(each for each in log.entries if each is not entry))
+                log = log.add_mass(decode_mass(entry.data, bounds), entry.update_indexes)
+        return log
+
+    def trim_copied_entry(self, manifest: Manifest) -> "AuthorLog":
+        """Take the last label from the entry `copied_id`, if `manifest` conflicts with it in that label alone.
+
+        The copy was then made before the last update was synced, and the original has lost that in a power failure. It
+        was never acknowledged, so it may count or not, whereas new labels would repeat the updates before it.
+        """
+        if (old := self.copied_id) is None or not old.conflicts_with(manifest) or old.stop - old.start < 2:
+            return self
+        if (new := replace(old, stop=old.stop - 1)).conflicts_with(manifest):
+            return self
+        entries = tuple(replace(each, entry_id=new) if each.entry_id == old else each for each in self.entries)
+        return replace(self, entries=entries, copied_id=None)
 
     def drop_final_entries(self, final_manifest: Manifest, bounds: Bounds) -> "AuthorLog":
         """Drop the entries that are in `final_manifest`, or conflict with it.

@@ -130,6 +130,11 @@ class Manifest:
                 return stop
         return 0
 
+    def list_ranges(self, author_id: int) -> list[tuple[int, int]]:
+        """Return the start and stop of each range of whole labels of `author_id`, in ascending order."""
+        indexes = range(self._count_rows_before(author_id, 0), self._count_rows_before(author_id + 1, 0))
+        return [(start, stop) for _, start, stop in map(self._get_row, indexes)]
+
     def list_author_ids(self) -> list[int]:
         """Return the distinct author ids in ascending order."""
         return list(dict.fromkeys(view_rows(self.touched.data)[:, 0].tolist()))

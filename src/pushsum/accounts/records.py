@@ -36,6 +36,8 @@ class ContributionAdded:
     update_indexes: IndexRange
     # The least value of each stripe's `next_label` afterwards.
     min_label: int = 0
+    # Whether the labels before the last one below `min_label` stay unused.
+    leaves_gap: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +80,7 @@ class SlotsAdded:
     stripe_index: int
     entry_ids: tuple[EntryId, ...]
     slots: Heights
+    is_upload: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -233,8 +236,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             state.logs[index] = state.logs[index].replace_mass(entry_id, lane, data)
         case JoinRounded(index, entry_id, data):
             state.logs[index] = state.logs[index].round_shared_model(entry_id, data, state.stripes[index].bounds)
-        case SlotsAdded(index, entry_ids, slots):
-            state.logs[index] = state.logs[index].add_slots(entry_ids, slots)
+        case SlotsAdded(index, entry_ids, slots, is_upload):
+            state.logs[index] = state.logs[index].add_slots(entry_ids, slots, is_upload=is_upload)
         case EntryAdded(index, entry, remainder):
             entry.decode_sum(state.stripes[index].bounds)
             log = state.logs[index].add_entry(entry)
@@ -359,6 +362,7 @@ def _find_origin(state: ReplicaState, index: int) -> BranchOrigin | None:
 def _add_contribution(state: ReplicaState, record: ContributionAdded) -> None:
     for stripe in state.stripes:
         log, values = state.logs[stripe.index], stripe.select(record.values)
+        log = log.skip_labels(record.min_label - 1) if record.leaves_gap else log
         state.logs[stripe.index] = log.add_mass(values, record.update_indexes, record.min_label, record.factor)
     if record.update_indexes[0] == 0:
         _mark_joined(state)
@@ -390,20 +394,29 @@ def _set_accounts(state: ReplicaState, index: int, accounts: AccountSet) -> None
     manifest, log = accounts.final_header.manifest, state.logs[index]
     if log.block_remainders:
         log = log.drop_remainders(state.accounts[index].remainders.keys() - accounts.remainders.keys())
+    bounds = state.stripes[index].bounds
+    if any(
+        each.is_foreign_in(accounts.total.manifest) for each in log.entries if each.follows_gap and each.update_indexes
+    ):
+        state.is_forked, log = True, log.unseal_foreign_entries(accounts.total.manifest, bounds)
     own_ids = (each for each in log.list_entry_ids() if each.author_id == state.peer_id)
     has_conflict = any(each.conflicts_with(manifest) for each in own_ids)
     state.is_forked |= has_conflict or manifest.get_stop(state.peer_id) > log.sealed_label
     state.accounts[index] = accounts.drop_model_masses() if state.progress[index].branches else accounts
     if absorbed_ids := log.unreplicated.keys() - accounts.by_id.keys():
         log = log.mark_replicated(absorbed_ids)
-    state.logs[index] = log.drop_final_entries(manifest, state.stripes[index].bounds)
+    state.logs[index] = log.trim_copied_entry(manifest).drop_final_entries(manifest, bounds)
 
 
 def _replace_peer_id(state: ReplicaState, peer_id: int) -> None:
+    old_id, was_forked = state.peer_id, state.is_forked
     state.peer_id, state.is_forked = peer_id, False
     if not state.has_joined:
         state.join_id = peer_id
     for index, log in enumerate(state.logs):
         doubted = log.add_slots(log.list_entry_ids(), {UNKNOWN_ACCOUNT_ID: 1})
-        state.logs[index] = replace(doubted, sealed_label=0, next_label=int(log.unsealed_indexes is not None))
+        own_ids = [each.entry_id for each in log.entries if each.has_update and each.entry_id.author_id == old_id]
+        copied_id = own_ids[-1] if own_ids and not was_forked else log.copied_id
+        next_label = int(log.unsealed_indexes is not None)
+        state.logs[index] = replace(doubted, sealed_label=0, next_label=next_label, has_gap=False, copied_id=copied_id)
         state.step_logs[index] = replace(state.step_logs[index], issued_label=0, remainder=create_zero_mass())

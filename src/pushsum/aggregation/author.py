@@ -13,6 +13,7 @@ import numpy as np
 
 from pushsum.accounts.account import AccountSet
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange
+from pushsum.accounts.gaps import list_gaps_to_fill
 from pushsum.accounts.grid import (
     compute_part_steps,
     compute_steps,
@@ -21,9 +22,19 @@ from pushsum.accounts.grid import (
     round_update,
 )
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.records import AdoptionAdded, EntrySealed, JoinAdopted, JoinRounded, SlotsAdded
+from pushsum.accounts.records import AdoptionAdded, EntryAdded, EntrySealed, JoinAdopted, JoinRounded, SlotsAdded
 from pushsum.accounts.state import ReplicaState
-from pushsum.accounts.sums import Heights, Lane, SharedModel, Sum, SumHeader, Term, add_masses, merge_heights
+from pushsum.accounts.sums import (
+    Heights,
+    Lane,
+    SharedModel,
+    Sum,
+    SumHeader,
+    Term,
+    add_masses,
+    create_zero_mass,
+    merge_heights,
+)
 from pushsum.aggregation.collector import SLOT_HEIGHT_COUNT
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Float64Array
@@ -61,7 +72,19 @@ class _Selection:
 def seal_entry(context: Context, stripe_index: int, lane: Lane = Lane.UPDATE, weight_units: int = 0) -> None:
     """Round the stripe's unsealed mass, and log it as an entry. The record of its first slot syncs it."""
     data = round_mass(context, stripe_index, context.state.logs[stripe_index].unsealed_mass)
+    has_gap, start = context.state.logs[stripe_index].has_gap, context.state.logs[stripe_index].sealed_label
     context.write(EntrySealed(stripe_index, data, lane, weight_units), False)
+    if has_gap:
+        _fill_old_gaps(context, stripe_index, start)
+
+
+def _fill_old_gaps(context: Context, stripe_index: int, start: int) -> None:
+    """Add entries of no mass, which go up with the one that begins at `start`, and so cost no upload."""
+    state = context.state
+    held = [each.manifest for each in state.logs[stripe_index].list_entry_ids()]
+    for gap in list_gaps_to_fill(state.accounts[stripe_index].total.manifest, state.peer_id, start, held):
+        data = round_mass(context, stripe_index, create_zero_mass())
+        context.write(EntryAdded(stripe_index, Entry(EntryId(state.peer_id, *gap), Lane.UPDATE, 0, False, data)), False)
 
 
 def compute_adoption(state: ReplicaState, stripe_index: int) -> tuple[Lane, Float64Array]:
@@ -228,7 +251,7 @@ class Author:
                 {collection.account_id: collection.last_height},
             )
             self._context.counters["repeated_uploads"] += any(entry.has_update and entry.slots for entry in entries)
-            self._context.save_record(SlotsAdded(self._stripe.index, entry_ids, slot))
+            self._context.save_record(SlotsAdded(self._stripe.index, entry_ids, slot, is_upload=True))
         return is_unchanged
 
     def _adopt_updates(self) -> None:

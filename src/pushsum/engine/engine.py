@@ -14,6 +14,7 @@ from functools import cache
 import numpy as np
 
 from pushsum.accounts.author_log import Entry, EntryId, IndexRange
+from pushsum.accounts.gaps import RunKind, draw_range_start
 from pushsum.accounts.joins import Join, decode_joins
 from pushsum.accounts.labels import choose_min_label
 from pushsum.accounts.records import ContributionAdded, EntryAdded, EntrySealed, PeerIdReplaced, ReplicaRecord
@@ -97,6 +98,8 @@ class Engine:
         for index, log in enumerate(state.logs):
             if log.unsealed_indexes is not None and not state.is_forked:
                 seal_entry(context, index)
+        # No other disk can have issued labels of an id that this run has drawn.
+        self._needs_gap = peer_id == state.peer_id
         if peer_id != state.peer_id:
             context.save_record(PeerIdReplaced(peer_id))
         self._context = context
@@ -269,7 +272,12 @@ class Engine:
     def save_update(self, delta: Array, update_index: int) -> None:
         context, indexes = self._context, (update_index, update_index)
         assert context.state.has_joined and update_index > 0, "an update follows the join, which has index 0"
-        context.save_record(ContributionAdded(delta, to_float(context.state.weight_units), indexes, self._min_label))
+        leaves_gap, self._needs_gap = self._needs_gap, False
+        if leaves_gap:
+            kind = RunKind.CURRENT if self.is_current else RunKind.OFFLINE
+            self._min_label = draw_range_start(self._min_label, kind, context.rng) + 1
+        weight = to_float(context.state.weight_units)
+        context.save_record(ContributionAdded(delta, weight, indexes, self._min_label, leaves_gap))
         context.clock.schedule(context.clock.now)
 
     def get_estimate(self) -> Array:
