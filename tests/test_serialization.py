@@ -38,7 +38,8 @@ MEMBER_NAMES = {
         ContributionAdded EntrySealed SlotsAdded EntryAdded BlockApplied BlockReplicated AccountInstalled
         JoinsMerged PeerIdReplaced JoinAdopted GenerationStarted StepSaved StepDropped StepBlockApplied
         StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved
-        StepsCombined""",
+        StepsCombined
+        EntriesCounted""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

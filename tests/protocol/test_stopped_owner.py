@@ -31,6 +31,7 @@ from tests.protocol.support import (
     find_non_owner,
     get_node,
     list_owners,
+    restart_peer,
     submit_update,
     sum_counter,
     wait_until,
@@ -300,6 +301,19 @@ def test_updates_count_once_throughout_a_return_after_two_authors_were_uninstall
     assert_counts_once(swarm, authors, 16, authors[2:])
 
 
+def retry_with_a_later_update():
+    """Return a swarm whose stopped owner has one of two retried updates, that owner, and the author of the other."""
+    swarm, owner, (*authors, late) = create_swarm_with_block("abcdef", is_own_update=False)
+    drop_blocks(swarm, [*authors, late])
+    submit_update(swarm, late, 6.0)
+    wait_until(swarm, lambda: swarm.devices[late].state.replica.logs[0].entries)
+    wait_until(swarm, lambda: swarm.devices[late].state.replica.logs[0].entries[0].slots)
+    swarm.devices[owner].stop()
+    swarm.network.intercept = None
+    assert_converges_to(swarm, 3.0)
+    return swarm, owner, late
+
+
 @pytest.mark.parametrize(
     "event",
     [
@@ -316,19 +330,30 @@ def test_updates_count_once_throughout_a_return_after_two_authors_were_uninstall
     ],
 )
 def test_the_return_of_an_owner_with_a_part_of_a_retried_batch_keeps_the_other_part(event):
-    swarm, owner, (*authors, late) = create_swarm_with_block("abcdef", is_own_update=False)
-    drop_blocks(swarm, [*authors, late])
-    submit_update(swarm, late, 6.0)
-    wait_until(swarm, lambda: swarm.devices[late].state.replica.logs[0].entries)
-    wait_until(swarm, lambda: swarm.devices[late].state.replica.logs[0].entries[0].slots)
-    swarm.devices[owner].stop()
-    swarm.network.intercept = None
-    assert_converges_to(swarm, 3.0)
+    swarm, owner, late = retry_with_a_later_update()
     apply_event(swarm, late, event)
     swarm.devices[owner].start()
     swarm.run_rounds(16)
     if event == "suspend":
         swarm.devices[late].start()
+    assert_converges_to(swarm, 3.0)
+
+
+@pytest.mark.parametrize("restart_count", [0, 1, 2])
+def test_an_author_whose_update_has_dropped_out_is_not_current_until_that_is_back(restart_count):
+    swarm, owner, late = retry_with_a_later_update()
+    device = swarm.devices[late]
+    device.stop()
+    swarm.devices[owner].start()
+    swarm.run_rounds(16)
+    record_messages(swarm, lambda sender, receiver, phase: sender == late and phase == "offer")
+    device.start()
+    for index in range(restart_count + 1):
+        if index:
+            restart_peer(swarm, late)
+        wait_until(swarm, lambda: get_value(swarm, late) < 2.5)
+        assert not swarm.run_rounds(3, lambda: device.node.core.node.is_current and get_value(swarm, late) < 2.5)
+    swarm.network.intercept = None
     assert_converges_to(swarm, 3.0)
 
 

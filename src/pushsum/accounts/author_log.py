@@ -150,6 +150,8 @@ class AuthorLog:
     has_gap: bool = False
     # The last entry with updates when this directory was found to be a copy.
     copied_id: EntryId | None = None
+    # The entries, not final at that time, that the replica has counted.
+    counted_ids: tuple[EntryId, ...] = ()
 
     @property
     def unsealed_mass(self) -> Float64Array:

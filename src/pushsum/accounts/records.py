@@ -84,6 +84,14 @@ class SlotsAdded:
 
 
 @dataclass(frozen=True, slots=True)
+class EntriesCounted:
+    """Replaces `AuthorLog.counted_ids`."""
+
+    stripe_index: int
+    entry_ids: tuple[EntryId, ...]
+
+
+@dataclass(frozen=True, slots=True)
 class EntryAdded:
     """An entry that this disk has not sealed: that of a leaver, or mass from an upgrade."""
 
@@ -221,6 +229,7 @@ ReplicaRecord = (
     | StepLent
     | RemainderSaved
     | StepsCombined
+    | EntriesCounted
 )
 
 
@@ -238,6 +247,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             state.logs[index] = state.logs[index].round_shared_model(entry_id, data, state.stripes[index].bounds)
         case SlotsAdded(index, entry_ids, slots, is_upload):
             state.logs[index] = state.logs[index].add_slots(entry_ids, slots, is_upload=is_upload)
+        case EntriesCounted(index, entry_ids):
+            state.logs[index] = replace(state.logs[index], counted_ids=entry_ids)
         case EntryAdded(index, entry, remainder):
             entry.decode_sum(state.stripes[index].bounds)
             log = state.logs[index].add_entry(entry)

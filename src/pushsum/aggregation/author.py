@@ -22,7 +22,15 @@ from pushsum.accounts.grid import (
     round_update,
 )
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.records import AdoptionAdded, EntryAdded, EntrySealed, JoinAdopted, JoinRounded, SlotsAdded
+from pushsum.accounts.records import (
+    AdoptionAdded,
+    EntriesCounted,
+    EntryAdded,
+    EntrySealed,
+    JoinAdopted,
+    JoinRounded,
+    SlotsAdded,
+)
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import (
     Heights,
@@ -126,8 +134,6 @@ class Author:
         self._offered: tuple[Heartbeat, tuple[Manifest, bool], ref[AccountSet]] | None = None
         # The replica against which the rounding remainder was last checked.
         self._checked_accounts: AccountSet | None = None
-        # The entries, not yet final, that have counted at some time in this run.
-        self._counted_ids: set[EntryId] = set()
         self._resumed_ids = self.log.list_entry_ids()
         # When the joined model was last not in doubt about a silent account.
         self._undoubted_at = context.clock.now
@@ -139,7 +145,7 @@ class Author:
     @property
     def has_regressed(self) -> bool:
         """Whether an entry has dropped out of the estimate, because its tentative sum no longer counts."""
-        return any(each in self._counted_ids and not self._is_published(each) for each in self.log.list_entry_ids())
+        return any(each in self.log.list_entry_ids() and not self._is_published(each) for each in self.log.counted_ids)
 
     @property
     def has_uncounted_mass(self) -> bool:
@@ -159,6 +165,7 @@ class Author:
     def take_offer(self, offerer: Offerer) -> EntryOffer | None:
         """Return the offer to send now, if any."""
         route, accounts = self._tracker.route, self._replica.accounts
+        self._save_counted_entries()
         if route is None or self._replica.synced_at is None or self._context.state.is_forked:
             return None
         if accounts is not self._checked_accounts:
@@ -277,11 +284,16 @@ class Author:
                 if (lane, data) != (entry.lane, entry.data):
                     context.write(JoinAdopted(index, entry.entry_id, lane, data), False)
 
+    def _save_counted_entries(self) -> None:
+        """The record is in the batch of the block that counts them, which is synced."""
+        known_ids = self.log.counted_ids
+        entry_ids = tuple(each for each in self.log.list_entry_ids() if each in known_ids or self._is_published(each))
+        if not set(entry_ids) <= set(known_ids):
+            self._context.write(EntriesCounted(self._stripe.index, entry_ids), False)
+
     def _check_replica(self, accounts: AccountSet) -> None:
-        """Note which entries count, and seal a remainder that is too large for the model in `accounts`."""
-        context, entry_ids = self._context, self.log.list_entry_ids()
-        self._counted_ids = {each for each in entry_ids if each in self._counted_ids or self._is_published(each)}
-        self._checked_accounts = accounts
+        """Seal what `accounts` has made due, such as a remainder that is too large for their model."""
+        context, self._checked_accounts = self._context, accounts
         if self.log.needs_adoption:
             self._adopt_updates()
         if self._replica.progress.branches:
