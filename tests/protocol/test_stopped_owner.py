@@ -121,20 +121,7 @@ def test_an_author_that_misses_the_failover_publishes_when_it_returns(fault, abs
 
 
 @pytest.mark.parametrize("names", ["abcde", "abcdefgh"])
-@pytest.mark.parametrize(
-    "report",
-    [
-        "final",
-        pytest.param(
-            "published",
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="the wait of an owner returns before any other disk has its block",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("report", ["final", "published"])
 def test_an_uninstall_loses_no_update_that_its_owner_has_reported(report, names):
     swarm = create_swarm(names, stripe_count=1)
     owner = swarm.devices[list_owners(swarm)[0]]

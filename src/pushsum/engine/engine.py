@@ -198,8 +198,12 @@ class Engine:
         return list(self._neighbors.punch_candidates.values())
 
     def find_published_index(self, update_count: int) -> int:
-        """Return the index up to which all of this disk's `update_count` updates count in every stripe."""
-        indexes = (each.find_first_unpublished() for each in self._stripes)
+        """Return the index up to which all of this disk's `update_count` updates count in every stripe.
+
+        An update that counts only in a block of this peer is not published until a neighbor has that block.
+        """
+        indexes = [each.find_first_unpublished() for each in self._stripes]
+        indexes += [each.ownership.own_blocks.find_first_unreplicated() for each in self._stripes]
         return max(0, min((each - 1 for each in indexes if each is not None), default=update_count))
 
     def is_update_published(self, update_index: int) -> bool:
@@ -361,6 +365,8 @@ class Engine:
         self._advance_round(situation)
         while calls.take_has_local_progress():
             self._advance_round(situation)
+        for stripe in self._stripes if self.is_alone else ():
+            stripe.ownership.own_blocks.clear()
         self._offers.send_offers()
         self._handover.advance(is_alone=situation.is_alone)
         self._isolation.advance(is_alone=situation.is_alone)

@@ -21,6 +21,7 @@ from pushsum.accounts.sums import Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
+from pushsum.engine.own_blocks import OwnBlocks
 from pushsum.engine.remainders import RemainderKeeper
 from pushsum.progress.step_writer import StepWriter
 from pushsum.replication.replica import Replica
@@ -101,6 +102,7 @@ class Ownership:
         self._tasks = tasks
         self._stripe = context.state.stripes[stripe_index]
         self.remainders = RemainderKeeper(context, neighbors, tracker, stripe_index)
+        self.own_blocks = OwnBlocks(context, neighbors, stripe_index)
         self.term: Term | None = None
         self._ownerless_since: float | None = None
         self._transfer: Call[CallBody] | None = None
@@ -143,6 +145,7 @@ class Ownership:
 
     def advance(self, situation: Situation) -> list[Contact]:
         """Take every step that is possible. Return the holders that probably have the mass of a new block."""
+        self.own_blocks.advance()
         self._finish_transfer(is_slow=situation.capability is Capability.SLOW)
         if self._tracker.route is None:
             self._advance_failover(situation)
@@ -344,7 +347,9 @@ class Ownership:
             header, data = added.header, encode_mass(added.mass, self._stripe.bounds) if data is None else data
         dropped_keys, promoted_keys = accounts.decide_tentative_sums(account_id) if previous else ((), ())
         block = Block(head, parent_id, absorbed, dropped_keys, promoted_keys, header, tentative_key, lane)
+        first_index = self.own_blocks.find_first_uncounted()
         self._replica.save_own_block(block, data)
+        self.own_blocks.add_block(account_id, head.height, first_index)
 
     def _choose_successor(self, situation: Situation, term: Term) -> Neighbor | None:
         """Return a random neighbor that should take the role now, if there is one."""
