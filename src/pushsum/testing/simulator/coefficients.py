@@ -3,6 +3,7 @@
 In each stripe, an estimate must be `model + sum(coefficient * weight * mass) / divisor`, plus a fraction of each step.
 `model` is the generation's. `mass` is an update, or a joined model minus `model`. Each coefficient is 0 or 1, or in
 pairs any value between. The divisor is the weight of the joins that count.
+That of the updates also has the weight of an author whose updates count while its join has dropped out.
 
 Joins have no markers to show that weight in a later generation, or once the swarm has trained. The updates' markers
 then give the divisor, which must be the same for all of them and at most the total weight.
@@ -13,6 +14,7 @@ import enum
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import combinations
 
 import numpy as np
 
@@ -254,7 +256,36 @@ class CoefficientReader:
                     readings.append(StripeReading(_to_set(is_counted | is_adopted), divisor, factors))
                 elif fewest_problems is None or len(problems) < len(fewest_problems):
                     fewest_problems = problems
+        for is_adopted, part in subsets if self.has_join_markers and not readings else ():
+            readings += self._read_with_dropped_joins(kinds, is_adopted, ratios, part)
         require(readings, "exactly once", f"{source} counts {_abbreviate(fewest_problems or [])}")
+        return readings
+
+    def _read_with_dropped_joins(
+        self, kinds: Array, is_adopted: Array, ratios: Float64Array, part: Float64Array
+    ) -> list[StripeReading]:
+        """Return the readings in which the updates' divisor also has authors whose joins do not count."""
+        items, weights, is_update = self.items, _list_weights(self.items), kinds == Kind.UPDATE
+        join_ratios = ratios * ~is_update
+        is_marked = join_ratios > (join_ratios / (1 + part)).max(initial=0.0) * (0.5 + part)
+        readings = []
+        for is_joined in (is_marked, np.zeros_like(is_marked))[: 1 + is_adopted.any()]:
+            joined = {items[index].client for index in np.flatnonzero(is_joined | is_adopted)}
+            if not (divisor := math.fsum(each.weight for each in joined)):
+                continue
+            # The coefficient of each update, over the divisor of the updates.
+            own_ratios = (ratios - part / divisor) * is_update
+            is_added = own_ratios > max(own_ratios.max() / 2, _COEFFICIENT_TOLERANCE / weights.sum())
+            absent = {items[index].client for index in np.flatnonzero(is_added)} - joined
+            for clients in (each for count in range(len(absent)) for each in combinations(absent, count + 1)):
+                update_divisor = divisor + math.fsum(each.weight for each in clients)
+                coefficients = np.where(is_update, own_ratios * update_divisor, ratios * divisor - part)
+                is_exact = (
+                    abs(coefficients - (is_joined | is_added)) <= _COEFFICIENT_TOLERANCE + _RELATIVE_TOLERANCE * part
+                )
+                if is_exact.all() and all(each.weight <= update_divisor for each in absent):
+                    factors = weights * ((is_joined | is_adopted) / divisor + is_added / update_divisor)
+                    readings.append(StripeReading(_to_set(is_joined | is_adopted | is_added), divisor, factors))
         return readings
 
     def _check_hypothesis(
