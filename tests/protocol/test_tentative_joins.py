@@ -1,6 +1,9 @@
-"""A join that counts tentatively stays in the divisor when an update of its author is replaced."""
+"""A join that counts tentatively stays in the divisor of the updates, whatever happens to its sum."""
 
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update
+import pytest
+
+from tests.protocol.faults import get_value, record_messages, set_owner
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
 
 
 def test_a_longer_entry_of_the_original_does_not_void_the_join_of_a_copy():
@@ -17,3 +20,42 @@ def test_a_longer_entry_of_the_original_does_not_void_the_join_of_a_copy():
     swarm.network.set_offline("x", False)
     assert not swarm.run_rounds(30, lambda: swarm.devices["a"].state.replica.get_weight_units(0) != weight_units)
     assert_converges_to(swarm, 2.6)
+
+
+def wait_for_upload_of_join(swarm, name):
+    log = swarm.devices[name].state.replica.logs
+    wait_until(swarm, lambda: any(each.slots for each in log[0].entries))
+
+
+@pytest.mark.parametrize("weight", [1.0, 20.0])
+@pytest.mark.parametrize("is_uninstalled", [False, True])
+def test_the_updates_keep_their_divisor_when_a_returning_owner_voids_the_join_of_an_author(is_uninstalled, weight):
+    swarm = create_swarm("abc", stripe_count=1)
+    set_owner(swarm, "a")
+    for name in "xy":
+        swarm.add_host(name, ["b"])
+    record_messages(swarm, lambda sender, receiver, phase: phase == "upload" and sender in "xy")
+    add_peer(swarm, "x")
+    add_peer(swarm, "y", weight=weight)
+    wait_for_upload_of_join(swarm, "x")
+    wait_for_upload_of_join(swarm, "y")
+    # The owner alone gets a block with the join of "x", and both joins are then retried in one sum.
+    accounts = swarm.devices["a"].state.replica.accounts
+    weight_units = accounts[0].total.weight_units
+    swarm.devices["y"].stop()
+    record_messages(swarm, lambda sender, receiver, phase: phase == "block")
+    wait_until(swarm, lambda: accounts[0].total.weight_units > weight_units, 30)
+    swarm.devices["a"].stop()
+    swarm.network.intercept = None
+    swarm.devices["y"].start()
+    assert_converges_to(swarm, 1.0)
+    submit_update(swarm, "y", (4 + weight) / weight)
+    assert_converges_to(swarm, 2.0)
+    swarm.destroy_disk("y") if is_uninstalled else swarm.devices["y"].stop()
+    swarm.devices["a"].start()
+    accounts = swarm.devices["b"].state.replica.accounts
+    wait_until(swarm, lambda: accounts[0].total.weight_units == weight_units * 4 // 3, 20)
+    assert get_value(swarm, "b") == pytest.approx(2.0, rel=1e-3)
+    if not is_uninstalled:
+        swarm.devices["y"].start()
+    assert_converges_to(swarm, 2.0)

@@ -305,6 +305,8 @@ class AccountSet:
             tentative[block.tentative_key] = _add_disjoint(tentative.get(block.tentative_key, Sum()), added, name)
         else:
             final = _add_disjoint(final, added, name)
+        if final.header.open_joins:
+            final = replace(final, header=replace(final.header, open_joins=final.header.find_missing_joins()))
         return self.install_account(Account(head, final, tentative, absorbed_ids), is_own=is_own)
 
     def install_account(self, account: Account, *, is_own: bool = False) -> "AccountSet":

@@ -113,8 +113,18 @@ class ReplicaState:
         """Return the stripe's estimate if `total` is all that counts, by default that of the accounts."""
         total = total or self.accounts[stripe_index].compute_total()
         model = self.compute_model(stripe_index, total)
-        average = self.divide_mass(stripe_index, total, total.mass, total.header.author_weight_units)
+        average = self.divide_updates(stripe_index, total)
         return np.add(model, average, out=average) if len(model) and len(average) else add_masses(model, average)
+
+    def divide_updates(self, stripe_index: int, total: Sum) -> Float64Array:
+        """Return the average of the updates in `total`. Its divisor keeps an author whose join has dropped out."""
+        header = total.header
+        min_units = (
+            header.weight_units
+            + self.get_carried_weight_units(stripe_index)
+            + sum(header.find_missing_joins().values())
+        )
+        return self.divide_mass(stripe_index, total, total.mass, max(min_units, header.author_weight_units))
 
     def divide_mass(self, stripe_index: int, total: Sum, mass: Float64Array, min_units: int = 0) -> Float64Array:
         weight_units = total.header.weight_units + self.get_carried_weight_units(stripe_index)

@@ -121,6 +121,8 @@ class SumHeader:
     doubts: Heights = field(default_factory=dict)
     # The greatest weight of an author of its updates. Their divisor is no less, even if that join has dropped out.
     author_weight_units: WeightUnits = 0
+    # By join id, the weights of those authors of its updates whose joins were not final when they uploaded them.
+    open_joins: dict[Identifier, WeightUnits] = field(default_factory=dict)
 
     def __add__(self, other: "SumHeader") -> "SumHeader":
         assert not self.manifest.overlaps(other.manifest), "only sums with disjoint manifests may be added"
@@ -130,7 +132,14 @@ class SumHeader:
         """Add the headers of two final sums, which overlap only if two copies of a disk have gone unnoticed."""
         doubts = merge_heights(self.doubts, other.doubts)
         author_units = max(self.author_weight_units, other.author_weight_units)
-        return SumHeader(self.manifest | other.manifest, self.weight_units + other.weight_units, doubts, author_units)
+        weight_units, open_joins = self.weight_units + other.weight_units, self.open_joins | other.open_joins
+        return SumHeader(self.manifest | other.manifest, weight_units, doubts, author_units, open_joins)
+
+    def find_missing_joins(self) -> dict[int, int]:
+        """Return those of `open_joins` that the sum lacks. A join has the label 0."""
+        return {
+            key: units for key, units in self.open_joins.items() if not self.manifest.touched.count_labels(key, 0, 1)
+        }
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -102,7 +102,7 @@ def compute_adoption(state: ReplicaState, stripe_index: int) -> tuple[Lane, Floa
         return Lane.MODEL, state.compute_average(stripe_index, total)
     if len(total.model_mass):
         return Lane.MODEL, state.divide_mass(stripe_index, total, add_masses(total.model_mass, total.mass))
-    return Lane.UPDATE if len(total.mass) else Lane.MODEL, state.divide_mass(stripe_index, total, total.mass)
+    return Lane.UPDATE if len(total.mass) else Lane.MODEL, state.divide_updates(stripe_index, total)
 
 
 def round_mass(context: Context, stripe_index: int, mass: Float64Array) -> bytes:
@@ -197,7 +197,8 @@ class Author:
             return None
         has_own_update = any(entry.has_update and entry.update_indexes for entry in selection.entries)
         author_units = self._context.state.weight_units * has_own_update
-        total = Sum(SumHeader(doubts=selection.doubts, author_weight_units=author_units))
+        open_joins = self._find_open_join() if has_own_update else {}
+        total = Sum(SumHeader(doubts=selection.doubts, author_weight_units=author_units, open_joins=open_joins))
         counted, bounds = self._replica.accounts.total.manifest, self._stripe.bounds
         terms = tuple(term for entry in selection.entries for term in entry.list_missing_terms(counted, bounds))
         for term in terms:
@@ -212,6 +213,12 @@ class Author:
             selection.entries[0].data if len(selection.entries) == len(terms) == 1 and terms[0].part.is_whole else b""
         )
         return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments, data=data)
+
+    def _find_open_join(self) -> dict[int, int]:
+        """Return this peer's weight by its join id, unless its join is final."""
+        join_id = self._context.state.join_id
+        units = sum(each.weight_units for each in self.log.entries if each.entry_id == EntryId(join_id, 0, 1))
+        return {join_id: units} if units > 0 else {}
 
     def _round_part(self, term: Term) -> Float64Array:
         """Return the mass of `term` on a grid, which masks need."""
