@@ -61,6 +61,14 @@ def check_update_after_restore(run_kinds, wall_error_s, offline_run_count):
         restart_peer(swarm, name, wall_error_s=wall_error_s)
     swarm.network.set_offline(name, False)
     assert_converges_to(swarm, value + 2 * offline_run_count)
+    return swarm.devices[name]
+
+
+@pytest.mark.parametrize("wall_error_s", [0.0, 1e6])
+def test_a_restore_is_noticed_after_offline_updates_and_those_become_final(wall_error_s):
+    device = check_update_after_restore("", wall_error_s, 2)
+    assert device.get_status().rollback_count == 1
+    assert all(device.get_receipt(update_id).is_final for update_id in device.history.receipts)
 
 
 @pytest.mark.parametrize("keeps_identity", [False, True])

@@ -16,6 +16,7 @@ from pushsum.accounts.gaps import is_range_foreign
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
 from pushsum.accounts.sums import (
+    UNKNOWN_ACCOUNT_ID,
     Heights,
     Identifier,
     Lane,
@@ -97,8 +98,8 @@ class Entry:
     slots: Heights = field(default_factory=dict)
     # This disk's receipts that it stands for. None for a rounding remainder, and for a leaver's entry.
     update_indexes: IndexRange | None = None
-    # Whether its run has left the label before it unused, and it has not been uploaded. See `gaps.py`.
-    follows_gap: bool = False
+    # Until its first upload, the first of the labels that its run has skipped just before it. See `gaps.py`.
+    gap_start: Label | None = None
 
     @property
     def header(self) -> SumHeader:
@@ -110,7 +111,13 @@ class Entry:
 
     def is_foreign_in(self, manifest: Manifest) -> bool:
         """Return whether `manifest` has its labels from another copy of the disk, and so without its mass."""
-        return self.follows_gap and is_range_foreign(manifest, self.entry_id.author_id, self.entry_id.start)
+        if self.gap_start is None or self.update_indexes is None:
+            return False
+        return is_range_foreign(manifest, self.entry_id.author_id, self.entry_id.start)
+
+    def is_gap_partly_in(self, manifest: Manifest) -> bool:
+        author_id, start, stop = self.entry_id.author_id, self.gap_start, self.entry_id.start
+        return start is not None and 0 < manifest.count_labels(author_id, start, stop) < stop - start
 
     def decode_sum(self, bounds: Bounds) -> Sum:
         if self.lane is Lane.SHARED_MODEL:
@@ -146,8 +153,8 @@ class AuthorLog:
     first_factor: float = 1.0
     # By block id, the encoded remainders of rounded blocks that this peer keeps, as their owner or for that.
     block_remainders: dict[Identifier, bytes] = field(default_factory=dict)
-    # `Entry.follows_gap` for the unsealed mass.
-    has_gap: bool = False
+    # `Entry.gap_start` for the unsealed mass.
+    gap_start: Label | None = None
     # The last entry with updates when this directory was found to be a copy.
     copied_id: EntryId | None = None
     # The entries, not final at that time, that the replica has counted.
@@ -180,14 +187,14 @@ class AuthorLog:
         """Let the next entry begin at `start`, unless it has begun."""
         if self.unsealed_indexes is not None or start <= self.next_label:
             return self
-        return replace(self, sealed_label=start, next_label=start, has_gap=True)
+        return replace(self, sealed_label=start, next_label=start, gap_start=self.sealed_label)
 
     def seal_entry(self, author_id: int, lane: Lane, weight_units: int, data: bytes, bounds: Bounds) -> "AuthorLog":
         """Move the mass that `data` encodes from the unsealed mass to a new entry."""
         stop, indexes = max(self.next_label, self.sealed_label + 1), self.unsealed_indexes
         has_update = lane is Lane.UPDATE and bool(indexes and indexes[1])
         entry_id = EntryId(author_id, self.sealed_label, stop)
-        entry = Entry(entry_id, lane, weight_units, has_update, data, {}, indexes, self.has_gap)
+        entry = Entry(entry_id, lane, weight_units, has_update, data, {}, indexes, self.gap_start)
         sealed_mass = create_zero_mass() if lane is Lane.SHARED_MODEL else decode_mass(data, bounds)
         remainder = self.unsealed_mass
         if len(sealed_mass):
@@ -199,7 +206,7 @@ class AuthorLog:
             sealed_label=stop,
             next_label=stop,
             unsealed_indexes=None,
-            has_gap=False,
+            gap_start=None,
         )
 
     def replace_mass(self, entry_id: EntryId, lane: Lane, data: bytes) -> "AuthorLog":
@@ -242,13 +249,36 @@ class AuthorLog:
             if key in self.block_remainders
         ]
 
-    def add_slots(self, entry_ids: tuple[EntryId, ...], slots: Heights, *, is_upload: bool = False) -> "AuthorLog":
-        """`is_upload` is whether the author has caught up, and sends the entries now."""
+    def add_slots(self, entry_ids: tuple[EntryId, ...], slots: Heights) -> "AuthorLog":
         entries = (
-            replace(entry, slots=merge_heights(entry.slots, slots), follows_gap=entry.follows_gap and not is_upload)
-            if entry.entry_id in entry_ids
-            else entry
+            replace(entry, slots=merge_heights(entry.slots, slots)) if entry.entry_id in entry_ids else entry
             for entry in self.entries
+        )
+        return replace(self, entries=tuple(entries))
+
+    def forget_gaps(self, entry_ids: tuple[EntryId, ...]) -> "AuthorLog":
+        """The author has caught up and sends these entries. It may fill their gaps from now on."""
+        entries = (replace(each, gap_start=None) if each.entry_id in entry_ids else each for each in self.entries)
+        return replace(self, entries=tuple(entries))
+
+    def has_labels_in_gap(self, author_id: int, manifest: Manifest) -> bool:
+        """Return whether `manifest` has a label of `author_id` that this disk has skipped, and so of another disk."""
+        gaps = [(self.gap_start, self.sealed_label)]
+        gaps += [(each.gap_start, each.entry_id.start) for each in self.entries if each.entry_id.author_id == author_id]
+        return any(start is not None and manifest.touched.count_labels(author_id, start, stop) for start, stop in gaps)
+
+    def clear_copy_doubts(self, manifest: Manifest) -> "AuthorLog":
+        """Lift the doubt from the entries that the other disk lacks: those after a gap in which it has labels."""
+        first = next((each.entry_id for each in self.entries if each.is_gap_partly_in(manifest)), None)
+        if first is None or self.copied_id is not None:
+            return self
+        entries = (
+            replace(each, slots={key: height for key, height in each.slots.items() if key != UNKNOWN_ACCOUNT_ID})
+            if each.gap_start is not None
+            and each.entry_id.author_id == first.author_id
+            and each.entry_id.start >= first.start
+            else each
+            for each in self.entries
         )
         return replace(self, entries=tuple(entries))
 

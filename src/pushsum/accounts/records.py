@@ -80,7 +80,6 @@ class SlotsAdded:
     stripe_index: int
     entry_ids: tuple[EntryId, ...]
     slots: Heights
-    is_upload: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -245,8 +244,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             state.logs[index] = state.logs[index].replace_mass(entry_id, lane, data)
         case JoinRounded(index, entry_id, data):
             state.logs[index] = state.logs[index].round_shared_model(entry_id, data, state.stripes[index].bounds)
-        case SlotsAdded(index, entry_ids, slots, is_upload):
-            state.logs[index] = state.logs[index].add_slots(entry_ids, slots, is_upload=is_upload)
+        case SlotsAdded(index, entry_ids, slots):
+            state.logs[index] = state.logs[index].add_slots(entry_ids, slots).forget_gaps(entry_ids)
         case EntriesCounted(index, entry_ids):
             state.logs[index] = replace(state.logs[index], counted_ids=entry_ids)
         case EntryAdded(index, entry, remainder):
@@ -406,17 +405,16 @@ def _set_accounts(state: ReplicaState, index: int, accounts: AccountSet) -> None
     if log.block_remainders:
         log = log.drop_remainders(state.accounts[index].remainders.keys() - accounts.remainders.keys())
     bounds = state.stripes[index].bounds
-    if any(
-        each.is_foreign_in(accounts.total.manifest) for each in log.entries if each.follows_gap and each.update_indexes
-    ):
+    if any(each.is_foreign_in(accounts.total.manifest) for each in log.entries):
         state.is_forked, log = True, log.unseal_foreign_entries(accounts.total.manifest, bounds)
     own_ids = (each for each in log.list_entry_ids() if each.author_id == state.peer_id)
     has_conflict = any(each.conflicts_with(manifest) for each in own_ids)
+    state.is_forked |= log.has_labels_in_gap(state.peer_id, manifest)
     state.is_forked |= has_conflict or manifest.get_stop(state.peer_id) > log.sealed_label
     state.accounts[index] = accounts.drop_model_masses() if state.progress[index].branches else accounts
     if absorbed_ids := log.unreplicated.keys() - accounts.by_id.keys():
         log = log.mark_replicated(absorbed_ids)
-    state.logs[index] = log.trim_copied_entry(manifest).drop_final_entries(manifest, bounds)
+    state.logs[index] = log.clear_copy_doubts(manifest).trim_copied_entry(manifest).drop_final_entries(manifest, bounds)
 
 
 def _replace_peer_id(state: ReplicaState, peer_id: int) -> None:
@@ -429,5 +427,6 @@ def _replace_peer_id(state: ReplicaState, peer_id: int) -> None:
         own_ids = [each.entry_id for each in log.entries if each.has_update and each.entry_id.author_id == old_id]
         copied_id = own_ids[-1] if own_ids and not was_forked else log.copied_id
         next_label = int(log.unsealed_indexes is not None)
-        state.logs[index] = replace(doubted, sealed_label=0, next_label=next_label, has_gap=False, copied_id=copied_id)
+        state.logs[index] = replace(doubted, sealed_label=0, next_label=next_label, gap_start=None, copied_id=copied_id)
+        state.logs[index] = state.logs[index].clear_copy_doubts(state.accounts[index].final_header.manifest)
         state.step_logs[index] = replace(state.step_logs[index], issued_label=0, remainder=create_zero_mass())

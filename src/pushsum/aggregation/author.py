@@ -80,10 +80,10 @@ class _Selection:
 def seal_entry(context: Context, stripe_index: int, lane: Lane = Lane.UPDATE, weight_units: int = 0) -> None:
     """Round the stripe's unsealed mass, and log it as an entry. The record of its first slot syncs it."""
     data = round_mass(context, stripe_index, context.state.logs[stripe_index].unsealed_mass)
-    has_gap, start = context.state.logs[stripe_index].has_gap, context.state.logs[stripe_index].sealed_label
+    has_gap = context.state.logs[stripe_index].gap_start is not None
     context.write(EntrySealed(stripe_index, data, lane, weight_units), False)
     if has_gap:
-        _fill_old_gaps(context, stripe_index, start)
+        _fill_old_gaps(context, stripe_index, context.state.logs[stripe_index].entries[-1].entry_id.start)
 
 
 def _fill_old_gaps(context: Context, stripe_index: int, start: int) -> None:
@@ -265,7 +265,7 @@ class Author:
                 {collection.account_id: collection.last_height},
             )
             self._context.counters["repeated_uploads"] += any(entry.has_update and entry.slots for entry in entries)
-            self._context.save_record(SlotsAdded(self._stripe.index, entry_ids, slot, is_upload=True))
+            self._context.save_record(SlotsAdded(self._stripe.index, entry_ids, slot))
         return is_unchanged
 
     def _adopt_updates(self) -> None:
