@@ -9,6 +9,7 @@ from tests.protocol.faults import (
     begin_unconfirmed_leave,
     expect_failure,
     for_each_mixing,
+    get_value,
     is_published,
     pause_running_peers,
     record_messages,
@@ -424,7 +425,7 @@ def test_the_wait_of_a_restored_owner_that_reaches_one_peer_returns_the_whole_up
     (name,), witness = list_owners(swarm), find_non_owner(swarm)
     receipt = submit_update(swarm, name, 6.0)
     record_messages(swarm, lambda sender, receiver, phase: phase == "block")
-    wait_until(swarm, lambda: swarm.devices[name].get_status().mixed_update_index)
+    wait_until(swarm, lambda: get_value(swarm, name) > 1.99)
     backup = swarm.take_backup(name)
     swarm.network.heal()
     swarm.network.set_partition([name, witness])
