@@ -10,13 +10,15 @@ from collections.abc import Hashable
 from typing import Any
 
 from pushsum.base import tuning
-from pushsum.base.limits import compute_backoff_s
+from pushsum.base.limits import BoundedDict, compute_backoff_s
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.effects import Effects
 from pushsum.overlay.overload import OverloadDetector
 from pushsum.overlay.timeouts import Timeouts
 from pushsum.wire.messages import Ping
+
+_MAX_SILENT_PEER_COUNT = 128
 
 
 class Requests:
@@ -30,6 +32,8 @@ class Requests:
         # The timeout grows while nobody answers, until the next measured round trip.
         self._backoff_timeout_s = 0.0
         self.overload = OverloadDetector()
+        # By peer id, the incarnations whose last connection has timed out, until they answer a request or a ping.
+        self._silent_incarnations = BoundedDict[int, int](_MAX_SILENT_PEER_COUNT)
         # The total time in which this peer did not run. Each stall counts for at most the shortest timeout.
         self.stalled_s = 0.0
 
@@ -58,10 +62,15 @@ class Requests:
         return Timeouts(self._clock.period_s, measured_s)
 
     def compute_overload_s(self, *connections: Connection) -> float:
-        """Return what overload adds to the shortest timeout of an exchange on `connections`."""
+        """Return what overload adds to the shortest timeout of an exchange on `connections`.
+
+        A run that reconnects after a timeout was only slow. With the same timeout, it might never be measured.
+        """
         measured_s = tuning.TIMEOUT_ROUND_TRIP_FACTOR * self.overload.compute_delay_s(*connections)
         timeouts = Timeouts(self._clock.period_s, measured_s)
-        return timeouts.failure_s - timeouts.base_s
+        remotes = (each.remote for each in connections if each.remote is not None)
+        was_silent = any(self._silent_incarnations.get(each.peer_id) == each.incarnation for each in remotes)
+        return max(timeouts.failure_s - timeouts.base_s, timeouts.base_s * was_silent)
 
     def start_round(self) -> None:
         cutoff = self._clock.now - self._clock.retry_s
@@ -79,6 +88,9 @@ class Requests:
 
     def unwatch(self, connection: Connection) -> None:
         self._waiting.pop(connection, None)
+        is_silent = connection.is_waiting and self._clock.now >= connection.silent_since + self.timeouts.base_s
+        if is_silent and connection.remote is not None:
+            self._silent_incarnations.put(connection.remote.peer_id, connection.remote.incarnation)
 
     def start(self, connection: Connection, key: Hashable) -> None:
         """Put `key` in `connection.requests`, where it stays until `complete`, or until the request is found lost."""
@@ -89,6 +101,7 @@ class Requests:
         """End the request `key` and return its duration, or None if the reply is a duplicate or comes too late."""
         if (sent_at := connection.requests.pop(key, None)) is None:
             return None
+        self._record_answer(connection)
         # The duration may include a payload, so it can only lower the estimate.
         self._observe_round_trip(min(self._clock.now - sent_at, self._slowest_round_trip_s))
         self.overload.record_round_trip(connection, self._clock.now - sent_at, is_upper_bound=True)
@@ -109,6 +122,7 @@ class Requests:
             self._effects.sends.append((connection.connection_id, Ping(ping.number, is_reply=True)))
         elif ping.number == connection.ping_number and (ping_sent_at := connection.ping_sent_at) is not None:
             connection.ping_sent_at = None
+            self._record_answer(connection)
             connection.requests = {key: time for key, time in connection.requests.items() if time >= ping_sent_at}
             if connection.progressed_at < ping_sent_at:
                 self.overload.record_round_trip(connection, self._measure_round_trip(ping_sent_at))
@@ -132,6 +146,10 @@ class Requests:
     def back_off(self, expired_timeout_s: float) -> None:
         """Make the timeout longer than `expired_timeout_s`, until the next measured round trip."""
         self._backoff_timeout_s = compute_backoff_s(expired_timeout_s, 1, factor=tuning.TIMEOUT_BACKOFF_FACTOR)
+
+    def _record_answer(self, connection: Connection) -> None:
+        if connection.remote is not None:
+            self._silent_incarnations.pop(connection.remote.peer_id, None)
 
     def _measure_round_trip(self, started_at: float) -> float:
         """Record and return a round trip without a payload, from `started_at` until now."""
