@@ -13,6 +13,7 @@ from pushsum.wire.messages import Ping, Progress
 from pushsum.wire.messages.calls import CallRequest
 from pushsum.wire.messages.shares import ShareMessage
 from tests.protocol.faults import (
+    begin_transfer,
     for_each_mixing,
     get_counters,
     is_published,
@@ -247,3 +248,13 @@ def test_an_idle_peer_on_a_slow_link_gives_up_its_stripes(upload_mode):
         wait_until(swarm, lambda receipts=receipts: all(is_published(*each) for each in receipts.items()), 3)
     assert [device.get_status().is_leaf for device in swarm.devices.values()] == [False] * 4 + [True]
     assert sum(swarm.devices[name].get_status().owned_stripe_count for name in fast_names) == 5
+
+
+def test_an_owner_keeps_collecting_while_a_neighbor_is_late_with_its_consent_to_a_transfer():
+    swarm = create_swarm("abcd", stripe_count=1)
+    set_owner(swarm, "a")
+    get_node(swarm, "d").engine._handover.handle_ownership_request = lambda request, stripe_index: None
+    begin_transfer(swarm, "d")
+    receipt = submit_update(swarm, "b", 4.0)
+    wait_until(swarm, lambda: is_published(swarm.devices["b"], receipt), 3)
+    assert_converges_to(swarm, 2.0)

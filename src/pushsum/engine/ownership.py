@@ -107,6 +107,8 @@ class Ownership:
         self._ownerless_since: float | None = None
         self._transfer: Call[CallBody] | None = None
         self._transfer_at = self._stalled_at = -math.inf
+        # The last neighbor that has not answered a transfer in time, and until when it is no successor.
+        self._silent: tuple[int, float] = 0, -math.inf
         # The replica whose tentative sums were last decided.
         self._decided_accounts: ref[AccountSet] | None = None
         # The accounts and heights of the last transfer, and the time until which a stop waits for it to spread.
@@ -146,6 +148,8 @@ class Ownership:
     def advance(self, situation: Situation) -> list[Contact]:
         """Take every step that is possible. Return the holders that probably have the mass of a new block."""
         self.own_blocks.advance()
+        if self.term is not None and situation.capability > Capability.SLOW:
+            self._cancel_late_transfer()
         self._finish_transfer(is_slow=situation.capability is Capability.SLOW)
         if self._tracker.route is None:
             self._advance_failover(situation)
@@ -365,6 +369,9 @@ class Ownership:
         for neighbor in self._neighbors.linked:
             if (report := neighbor.report) is None or neighbor.capability is Capability.UNAVAILABLE:
                 continue
+            is_silent = neighbor.contact.peer_id == self._silent[0] and clock.now < self._silent[1]
+            if is_silent and situation.capability > Capability.SLOW:
+                continue
             is_stable = report.uptime_s >= min_uptime_s
             load_difference = len(owned_indexes) - report.profile.owned_stripe_count
             has_restarted = context.uptime_s < clock.period_s * _MIN_UPTIME_ROUNDS / 2 <= report.uptime_s / 2
@@ -384,6 +391,14 @@ class Ownership:
         if self._transfer is None and is_other_peer and context.clock.is_due(self._transfer_at):
             self._transfer = context.calls.start_call(contact, OwnershipRequest(self._stripe.index))
             self._transfer_at = context.clock.now
+
+    def _cancel_late_transfer(self) -> None:
+        """No collection starts during a transfer, and a neighbor with a full link can delay its reply for minutes."""
+        clock, call = self._context.clock, self._transfer
+        timeout_s = max(clock.period_s, self._context.connections.timeouts.base_s)
+        if call is not None and not call.is_finished and clock.is_due(self._transfer_at + timeout_s):
+            call.cancel()
+            self._transfer, self._silent = None, (call.contact.peer_id, clock.now + _TERM_ROUND_COUNT * clock.period_s)
 
     def _finish_transfer(self, *, is_slow: bool) -> None:
         clock, call = self._context.clock, self._transfer
