@@ -139,7 +139,7 @@ class BatchTask:
         try:
             if member is not None and isinstance(reply, MemberReply):
                 lane, header = self._collection.kind.lane, reply.header
-                weight_units = max(header.weight_units, header.author_weight_units)
+                weight_units = max(header.weight_units, header.author_weight_units, sum(header.open_joins.values()))
                 check_upload(member, lane, header.manifest, weight_units, has_update=reply.has_update)
         except ProtocolError as error:
             self._context.refuse_peer(call.contact, error)

@@ -365,8 +365,9 @@ class Engine:
         self._advance_round(situation)
         while calls.take_has_local_progress():
             self._advance_round(situation)
-        for stripe in self._stripes if self.is_alone else ():
-            stripe.ownership.own_blocks.clear()
+        is_alone = self.is_alone
+        for stripe in self._stripes:
+            stripe.ownership.own_blocks.advance(is_alone=is_alone)
         self._offers.send_offers()
         self._handover.advance(is_alone=situation.is_alone)
         self._isolation.advance(is_alone=situation.is_alone)

@@ -1,6 +1,7 @@
 """The updates that count only in blocks which their author has written itself, and which no neighbor has yet.
 
-They are not reported as published, since the loss of this one disk would lose them.
+They are not reported as published, since the loss of this one disk would lose them. The exception is a peer that is
+alone, or whose neighbors are all in their first download, which may take long.
 """
 
 from typing import NamedTuple
@@ -42,11 +43,17 @@ class OwnBlocks:
         if first_index is not None and first_index != self.find_first_uncounted():
             self._blocks.append(_OwnBlock(account_id, height, first_index))
 
-    def advance(self) -> None:
+    def advance(self, *, is_alone: bool) -> None:
         """Forget the blocks that a neighbor has reported. A slow one may never have the latest."""
+        if not self._blocks:
+            return
         state, index = self._context.state, self._stripe_index
-        if not state.logs[index].unreplicated:
-            self.clear()
+        versions = [each.versions[index] for each in self._neighbors.linked if index in each.versions]
+        if is_alone or not state.logs[index].unreplicated:
+            self._blocks = []
+        elif versions and not any(versions) and len(versions) == len(self._neighbors.linked):
+            self._context.counters["blocks_published_alone"] += len(self._blocks)
+            self._blocks = []
         for neighbor in self._neighbors.list_reporting() if self._blocks else ():
             heights, accounts = neighbor.versions.get(index, Version()).heights, state.accounts[index].by_id
             reached = [each for each in self._blocks if heights.get(each.account_id, 0) >= each.height]
@@ -55,6 +62,3 @@ class OwnBlocks:
             self._blocks = [
                 each for each in self._blocks if each not in reached and each.account_id not in absorbed_ids
             ]
-
-    def clear(self) -> None:
-        self._blocks = []

@@ -147,7 +147,6 @@ class Ownership:
 
     def advance(self, situation: Situation) -> list[Contact]:
         """Take every step that is possible. Return the holders that probably have the mass of a new block."""
-        self.own_blocks.advance()
         if self.term is not None and situation.capability > Capability.SLOW:
             self._cancel_late_transfer()
         self._finish_transfer(is_slow=situation.capability is Capability.SLOW)
