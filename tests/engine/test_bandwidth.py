@@ -6,7 +6,7 @@ from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import measure_worst_errors
 from pushsum.testing.workloads import Workload
-from tests.protocol.support import sum_counter
+from tests.protocol.support import list_owners, sum_counter
 
 SCALE = 64
 
@@ -24,10 +24,11 @@ def test_peers_that_start_and_update_together_need_one_block_for_each_stripe():
     # Nobody has downloaded the model that all have joined with.
     assert sum_counter(swarm, "payload_bytes_sent") < 20 * swarm.schema.size / 4
     swarm.run_rounds(3)
-    block_count = sum_counter(swarm, "blocks_settled")
+    block_count, owner_count = sum_counter(swarm, "blocks_settled"), len(list_owners(swarm))
     for name in swarm.devices:
         swarm.submit_update(name)
     swarm.run_rounds(4)
     assert max(measure_worst_errors(swarm)) < 1e-3
-    assert sum_counter(swarm, "blocks_settled") - block_count == 8
+    # The owner of two stripes passes one on, in a block, whenever it gets a neighbor that has none.
+    assert sum_counter(swarm, "blocks_settled") - block_count == 8 + len(list_owners(swarm)) - owner_count
     assert sum_counter(swarm, "exposed_uploads") == 0
