@@ -96,7 +96,10 @@ def test_wrong_departed_weight_is_caught(records, find_broken_promises):
 
 def test_final_receipt_of_an_update_that_a_destroyed_disk_could_lose_is_caught(records, find_broken_promises):
     disk = select_records(records, history.DiskLost)[0].disk
-    final = next(each for each in select_records(records, history.UpdateFinalized) if each.peer == disk.peer)
+    # The run may have destroyed the disk before any of its receipts was final.
+    saved = next(each for each in select_records(records, history.UpdateAcknowledged) if each.peer == disk.peer)
+    final = history.UpdateFinalized(peer=disk.peer, receipt=dataclasses.replace(saved.receipt, is_final=True))
+    records.insert(next(index for index, each in enumerate(records) if each is saved) + 1, final)
     disk.non_final_index_ranges = [(final.receipt.update_index, final.receipt.update_index)]
     assert find_broken_promises() == {"saved"}
 
