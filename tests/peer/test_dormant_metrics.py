@@ -9,7 +9,8 @@ from tests.peer.test_budget import MIN_NETWORK_BYTES, NIGHT_S, create_tensors, s
 
 @pytest.fixture
 def swarm(swarm_factory):
-    return swarm_factory(metrics_window_s=1)
+    # A window waits 6 rounds for late values, which must exceed any pause of these peers.
+    return swarm_factory(round_period_s=0.3, metrics_window_s=1)
 
 
 @pytest.mark.parametrize("is_reopened", [False, True])
@@ -21,7 +22,7 @@ def test_the_values_that_a_dormant_peer_records_count(open_peer, monkeypatch, me
     monkeypatch.setattr("pushsum.peer.run_budget._OVERHEAD_PARAMETER_COUNT", 100_000)
     host, budget = (
         open_peer("host", model=create_tensors(0)),
-        Budget(duration_s=NIGHT_S, network_bytes=20 * MIN_NETWORK_BYTES),
+        Budget(duration_s=NIGHT_S, network_bytes=6 * MIN_NETWORK_BYTES),
     )
     open_peer("second-host", model=create_tensors(0), seeds=[host.address])
     phone = open_peer("phone", model=create_tensors(0), seeds=[host.address], listen=None, budget=budget)
