@@ -11,3 +11,6 @@
 **Test.** `test_an_uninstall_loses_no_update_that_its_owner_has_reported_as_published`.
 
 **Cost.** An owner's wait ends one round trip later. Trainers and handovers do not wait for that.
+
+**Later fix.** [Labelled shares](../labelled-shares.md) brought it back. An owner now reports a plain update as published once any neighbor has its block (`engine/own_blocks.py`).
+It tracks each such block, since a slow neighbor may never have the latest. It does not wait if it is the only member, or if all its neighbors are in their first download.

@@ -39,3 +39,4 @@ An unread one then goes to every former member, which can read it.
 
 **Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. The update is still lost if the owner returns with another update of the
 same retried batch. See `test_uploads_that_the_owner_never_read_count_once_during_its_return` in `tests/protocol/test_owner_return.py`.
+A tentative sum for each first attempt would narrow that. It was rejected without a build, since each sleeper that returns with an old upload would then cost every peer a stripe.

@@ -9,7 +9,9 @@ its original had used for another update, and then found it in the manifest.
 
 **Fix.** Labels then jump by a random amount, which is more than a run issues.
 
-**Still open.** If the original has restarted after the snapshot, its own jump covers the copy's labels. A jump of days would win that only by chance, and
-would end the order by time for copies with correct clocks. It needs an entry that is sealed before the copy meets any peer, which takes a second restart.
+That failed if the original had restarted after the snapshot, since its own jump covered the copy's labels. Each run now leaves a [gap](../label-gaps.md) before its labels.
+
+**Still open.** The copy's offline update is lost if its clock is behind, and the original has since had more than 3 runs that saved an update before they were current.
+No bounded manifest can be exact for all runs. The labels of training steps have no gaps, and rely on the clock.
 
 **Test.** `tests/protocol/test_label_jumps.py`.

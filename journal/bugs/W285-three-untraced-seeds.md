@@ -1,11 +1,18 @@
-# W285: three of 4,000 fault seeds break a safety check
+# W285: three of 4,000 fault seeds broke a safety check
 
-**Open, not traced, and without a test.** `pushsum simulate --seed SEED --trace` replays each at 1fb77345. All three have cloned and restored disks, partitions and leaves.
+**Found by.** The fault search, in the seeds 100570, 102245 and 103805. Two of our three first guesses were wrong: the check of the first was right, and the second was not
+[W281](W281-join-voided-with-an-update.md). Only the second needed a copied disk.
 
-| Seed | The check's report | First guess |
-|---|---|---|
-| 100570 | A peer has left with the last copy of a final update. | Several disks were destroyed shortly before, so the check may be too narrow. |
-| 102245 | A stripe counts updates, and no join. | The rest of [W281](W281-join-voided-with-an-update.md). |
-| 103805 | A step's receipt has the scale 0, and the step counts. | Its author dropped it as stale while a sum, or a copy of the disk, had it. |
+| Symptom | Cause | Fix | Test in `tests/protocol` |
+|---|---|---|---|
+| A peer left with the last copy of a final update. | The other disk was destroyed, and a leave waited for no download by its successor. | The successor must have reported the leaver's replica. | `test_last_copy.py` |
+| Two updates counted twice, which the oracle read as mass without weight. | A copy had an unsynced third update, which the original lost in a power failure. Their entries conflicted in that label, and the copy sent all three with new labels. | A copy gives up the last label of its last entry if that ends the conflict. | `test_label_jumps.py` |
+| A step had the scale 0, and counted. | Its author dropped it as stale after the upload. | The log keeps the labels of its last 8 dropped steps, and corrects the receipt when a branch ends at one. | `test_dropped_steps.py` |
 
-The other 3,997 seeds from 100000 pass every check.
+A later upload covers the labels of a dropped step, so only the stop of an upload shows what it had. Steps that have shared an upload are therefore dropped together.
+Leaving a gap for each dropped step was rejected, since phones drop one on many mornings and the rows would never go.
+
+**Still open.** A receipt keeps the scale 0 if the step's branch is merged with a later step of its author before that author sees it. A copy repeats its entry if the original
+has lost several unsynced updates at once.
+
+**Cost.** A leave can wait for one more download. An upload of several steps costs a sync.
