@@ -50,7 +50,6 @@ class Dispatcher:
         self._overlay = node.overlay
         self._handlers: MessageHandlers = {
             **node.overlay.build_handlers(),
-            **dict.fromkeys(get_args(ShareMessage), self._handle_share_message),
             **dict.fromkeys(get_args(UpgradeMessage), self._handle_upgrade_message),
             messages.Addresses: self._handle_addresses,
             messages.PeerDeparture: self._handle_departure,
@@ -69,24 +68,31 @@ class Dispatcher:
             messages.UnknownMessage: lambda *_: node.counters.update(["unknown_messages"]),
         }
 
-    def handle_message(self, connection: Connection, message: messages.Message) -> None:
-        """Validate and handle `message`. If it is malformed, close `connection`."""
+    def handle_message(self, connection: Connection, message: messages.Message) -> bool:
+        """Validate and handle `message`, and return whether `Engine.advance_transfers` is all that must follow.
+
+        If it is malformed, close `connection`.
+        """
         connections = self._overlay.connections
         self._overlay.handle_events()
         connections.record_message(connection, resets_idle_time=not isinstance(message, _BACKGROUND_TYPES))
         is_client_message = isinstance(message, _CLIENT_TYPES)
         if not (connection.can_mix or is_client_message or is_unrestricted(message)):
-            return
+            return False
         try:
             check_message(message, len(self._node.state.replica.stripes))
             if connection.remote is None and not is_client_message:
                 self._handle_unidentified(connection, message)
+            elif isinstance(message, ShareMessage):
+                return self._node.engine.handle_message(connection, message)
             elif (handler := self._handlers.get(type(message))) is not None:
                 handler(connection, message)
+                return isinstance(message, messages.Progress)
             else:
                 raise ProtocolError(f"{type(message).__name__} is not valid after the Hello")
         except ProtocolError as error:
             connections.refuse(connection, error)
+        return False
 
     def _handle_unidentified(self, connection: Connection, message: messages.Message) -> None:
         """Handle `message` on a `connection` that has no accepted Hello."""
@@ -102,9 +108,6 @@ class Dispatcher:
             self._node.peers.record_contact(connection.contact)
             if connection.can_mix:
                 self._node.engine.handle_connected(connection)
-
-    def _handle_share_message(self, connection: Connection, message: ShareMessage) -> None:
-        self._node.engine.handle_message(connection, message)
 
     def _handle_upgrade_message(self, connection: Connection, message: UpgradeMessage) -> None:
         self._node.upgrade.handle_message(connection, message, is_active=self._node.run_state is RunState.ACTIVE)

@@ -19,7 +19,7 @@ from pushsum.core.audit import JoinReport
 from pushsum.core.copy_detection import renew_identity
 from pushsum.core.dispatch import Dispatcher
 from pushsum.core.estimate_copies import EstimateCopies
-from pushsum.core.life_cycle import THROTTLED_STATES, Phase
+from pushsum.core.life_cycle import THROTTLED_STATES, Phase, RunState
 from pushsum.core.node import ShareNode
 from pushsum.core.state import ADOPTED_BLOB_NAME, CheckpointSaved, ReceiptIssued, ShareRecord, ShareState, StepPending
 from pushsum.core.status import build_running_report, build_status
@@ -65,6 +65,8 @@ class ShareCore:
         self._dispatcher = Dispatcher(self.node, self._copies)
         self._sessions = update_checks.Sessions(self.node.peers.incarnation)
         self._started_round = self._clock.swarm_round
+        # Whether anything since the last `advance` needs another.
+        self._has_changed = True
         self.advance(now)
 
     @property
@@ -128,6 +130,7 @@ class ShareCore:
             if document.kind is DocumentKind.SETTINGS and not self.node.is_finished:
                 self.node.apply_settings(decode_settings(document).swarm, document.number)
                 self._started_round = min(self._started_round, self._clock.swarm_round)
+        self._has_changed |= bool(new_documents)
         return bool(new_documents)
 
     def announce_generation(self, generation: Generation, now: float, pieces: tuple[Buffer, ...] = ()) -> None:
@@ -157,7 +160,7 @@ class ShareCore:
         remote_name: str = "",
         remote_limits: DeviceLimits = NO_LIMITS,
     ) -> None:
-        node = self._set_time(now)
+        node, self._has_changed = self._set_time(now), True
         connection = node.overlay.handle_connected(
             connection_id, remote_host, remote_port, local_address, remote_name, remote_limits
         )
@@ -169,23 +172,37 @@ class ShareCore:
     def handle_message(self, connection_id: int, message: Message, now: float) -> None:
         connection = self._set_time(now).overlay.connections.get(connection_id)
         if connection is not None and not self.node.is_offline:
-            self._dispatcher.handle_message(connection, message)
+            self._has_changed |= not self._dispatcher.handle_message(connection, message)
 
     def handle_progress(self, connection_id: int, now: float) -> None:
-        self._set_time(now).overlay.handle_progress(connection_id)
+        overlay = self._set_time(now).overlay
+        overlay.handle_progress(connection_id)
+        self._has_changed |= (connection := overlay.connections.get(connection_id)) is None or not connection.can_mix
 
     def handle_disconnected(
         self, connection_id: int, now: float, refusal: str | None = None, failure: str | None = None
     ) -> None:
         self._set_time(now).overlay.handle_disconnected(connection_id, refusal, failure)
+        self._has_changed = True
 
     def handle_version_refusal(self, connection_id: int, error: IncompatibleProtocolError, now: float) -> None:
         self._set_time(now).overlay.handle_version_refusal(connection_id, error)
+        self._has_changed = True
 
     def get_deadline(self) -> float:
         return self._clock.deadline
 
+    def advance_if_changed(self, now: float) -> None:
+        """Only continue the transfers, unless a timer is due or an event concerns more than those."""
+        node = self._set_time(now)
+        if self._has_changed or now >= self._clock.deadline or node.run_state is not RunState.ACTIVE:
+            self.advance(now)
+        else:
+            node.engine.advance_transfers()
+            node.overlay.handle_events()
+
     def advance(self, now: float) -> None:
+        self._has_changed = False
         if not self._set_time(now).is_finished:
             self._clock.clear_timer()
             if not self.node.is_offline:
@@ -196,7 +213,7 @@ class ShareCore:
         return self._clock.get_time(self._started_round + 1)
 
     def start_round(self, now: float) -> None:
-        node = self._set_time(now)
+        node, self._has_changed = self._set_time(now), True
         self._started_round = max(self._started_round + 1, self._clock.swarm_round)
         if not node.is_offline:
             self._copies.start_round()

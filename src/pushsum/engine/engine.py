@@ -313,13 +313,16 @@ class Engine:
         if connection.is_outbound:
             self._reporter.request_probe(connection.contact.peer_id)
 
-    def handle_message(self, connection: Connection, message: ShareMessage) -> None:
-        """Take in `message`, whose ranges the caller has checked. Raise ProtocolError if it is invalid."""
+    def handle_message(self, connection: Connection, message: ShareMessage) -> bool:
+        """Take in `message`, and return whether `advance_transfers` is all that must follow.
+
+        The caller has checked its ranges. Raise ProtocolError if it is invalid.
+        """
         match message:
             case NeighborReport():
-                self._reporter.handle_report(connection, message)
+                return self._reporter.handle_report(connection, message)
             case Renewal():
-                self._reporter.handle_renewal(connection, message)
+                return self._reporter.handle_renewal(connection, message)
             case JoinList():
                 check_joins(connection, joins := decode_joins(message.data))
                 self._joins.merge_joins(joins)
@@ -328,8 +331,15 @@ class Engine:
                     check_offer(connection, offer)
                     author = self._context.resolve_contact(offer.author, connection.contact.peer_id)
                     self._offers.route_offer(replace(offer, author=author), hop_count + 1)
+                return not any(self._stripes[offer.stripe_index].ownership.term for offer, _ in message.offers)
             case _:
-                self._context.calls.handle_message(connection, message)
+                return self._context.calls.handle_message(connection, message)
+        return False
+
+    def advance_transfers(self) -> None:
+        """Take the steps of `advance` that forward offers and request chunks."""
+        self._offers.send_offers()
+        self._context.calls.advance()
 
     def start_round(self) -> None:
         self._pace.start_round()

@@ -44,6 +44,8 @@ class Call:
     deadline: float = math.inf
     # Whether it saves an update that no other peer waits for. A burst of such calls is sealed and published once.
     may_start_burst: bool = False
+    # Whether it changes nothing in the core, which therefore need not advance for it.
+    is_read_only: bool = False
     result: Any = PENDING
     error: PushsumError | None = None
 
@@ -103,6 +105,8 @@ class BatchProcessor(Generic[CoreT]):
         self._earliest_round_time = now + round_phase * self._slow_round_period_s
         # The start of the last burst, and its end unless a further update comes first.
         self._burst = -math.inf, -math.inf
+        # Whether a call may have changed the core after its last full `advance`.
+        self._has_written = True
 
     @property
     def _slow_round_period_s(self) -> float:
@@ -121,7 +125,7 @@ class BatchProcessor(Generic[CoreT]):
         `now` is when the events were collected. A later time could expire a timeout whose answer has just arrived.
         """
         refused_ids: list[int] = []
-        is_in_burst = self._update_burst(events, calls, now)
+        is_in_burst, is_timer_batch = self._update_burst(events, calls, now), not (events or calls)
         self.core.record_bytes_sent(bytes_sent)
         has_new_documents = self.core.apply_documents(self._documents.list_documents(), now)
         events.reverse()
@@ -140,8 +144,12 @@ class BatchProcessor(Generic[CoreT]):
             self._earliest_round_time = now + self._slow_round_period_s
             with contextlib.suppress(StorageError):
                 self._documents.save_documents()
-        if not is_in_burst:
+        has_writing_call = not all(each.is_read_only for each in calls)
+        if not (is_timer_batch or has_writing_call or self._has_written):
+            self.core.advance_if_changed(now)
+        elif not is_in_burst:
             self.core.advance(now)
+        self._has_written = has_writing_call
         for call in calls:
             self._poll_call(call, now)
         # A small update and its upload then share one sync. A large one gets its receipt first.

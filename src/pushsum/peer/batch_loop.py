@@ -72,11 +72,12 @@ class BatchLoop:
         deadline: float = math.inf,
         *,
         may_start_burst: bool = False,
+        is_read_only: bool = False,
     ) -> asyncio.Future[T]:
         """Return a future for the result of `poll`, which is set once its batch is saved. See `Call`."""
         self.check_running()
         future: asyncio.Future[T] = self._loop.create_future()
-        self._calls[Call(poll, deadline, may_start_burst)] = future
+        self._calls[Call(poll, deadline, may_start_burst, is_read_only)] = future
         self._has_new_call = True
         self._wakeup.set()
         return future

@@ -47,6 +47,9 @@ class Core(Protocol):
     def advance(self, now: float) -> None:
         """Act on everything that has been reported. Call it after each batch of events and rounds."""
 
+    def advance_if_changed(self, now: float) -> None:
+        """Replace `advance` if only events have been reported since the last one. Many need only a part of it."""
+
     def take_effects(self) -> Effects[Any]:
         """Return and clear the records to save and the messages to send, which must happen in that order."""
 

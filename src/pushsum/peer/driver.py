@@ -140,7 +140,7 @@ class PeerDriver:
         return result
 
     async def get_estimate(self) -> Estimate:
-        return await self._batches.submit_call(lambda core, now: core.get_estimate(now))
+        return await self._batches.submit_call(lambda core, now: core.get_estimate(now), is_read_only=True)
 
     async def submit_update(
         self,
@@ -194,7 +194,7 @@ class PeerDriver:
         return await self._batches.submit_call(submit, may_start_burst=is_alone and not as_step)
 
     async def get_receipt(self, update_id: str) -> Receipt | None:
-        return await self._batches.submit_call(lambda core, _: core.get_receipt(update_id))
+        return await self._batches.submit_call(lambda core, _: core.get_receipt(update_id), is_read_only=True)
 
     async def get_join_receipt(self) -> JoinReceipt:
         return await self._batches.submit_call(lambda core, _: core.get_join_receipt())
@@ -269,7 +269,7 @@ class PeerDriver:
             status = core.get_status(now)
             return self._budget.schedule.complete_status(status, now) if self._budget else status
 
-        status = await self._batches.submit_call(poll)
+        status = await self._batches.submit_call(poll, is_read_only=True)
         counters = status.counters | self._transport.counters | self._store.counters
         return dataclasses.replace(
             status, counters=counters, credentials_error=self.documents.describe_credentials_error()

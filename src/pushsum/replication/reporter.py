@@ -69,7 +69,8 @@ class Reporter:
         """Send one report to `peer_id` in the next `advance`, if it is connected."""
         self._probed_ids.append(peer_id)
 
-    def handle_renewal(self, connection: Connection, renewal: Renewal) -> None:
+    def handle_renewal(self, connection: Connection, renewal: Renewal) -> bool:
+        """Return whether `renewal` only repeats what this peer knows."""
         neighbor = self._neighbors.get_or_add(connection)
         if not renewal.data:
             self._reported.pop(neighbor, None)
@@ -78,39 +79,46 @@ class Reporter:
             self._context.connections.send(connection, Renewal(b""))
         else:
             _check_report(report, len(self._replicas))
-            self._apply_report(connection, report)
+            return self._apply_report(neighbor, report)
+        return False
 
-    def handle_report(self, connection: Connection, report: NeighborReport) -> None:
+    def handle_report(self, connection: Connection, report: NeighborReport) -> bool:
+        """Return whether `report` only repeats what this peer knows."""
         neighbor = self._neighbors.get_or_add(connection)
         if neighbor.report is not None and neighbor.report.profile != report.profile:
             self._inputs = None
         neighbor.log.record_report(report, len(self._replicas))
-        self._apply_report(connection, report)
+        return self._apply_report(neighbor, report)
 
-    def _apply_report(self, connection: Connection, report: NeighborReport) -> None:
-        context, sender_id = self._context, connection.contact.peer_id
+    def _apply_report(self, neighbor: Neighbor, report: NeighborReport) -> bool:
+        context, connection, sender_id = self._context, neighbor.connection, neighbor.contact.peer_id
         context.clock.observe(report.swarm_time)
-        neighbor = self._neighbors.handle_report(connection, report)
+        # A failover waits for any report.
+        is_repetition = self._neighbors.handle_report(neighbor, report) and all(each.route for each in self._trackers)
         has_other_owner = False
         # Stale members that cannot reach each other have met once this peer is connected to several.
         is_witness = not report.profile.is_searching or self._neighbors.count_members() > 1
         for stripe in report.stripes:
-            tracker, heartbeat = self._trackers[stripe.stripe_index], stripe.heartbeat
+            tracker, replica = self._trackers[stripe.stripe_index], self._replicas[stripe.stripe_index]
+            heartbeat, synced_at = stripe.heartbeat, -math.inf if replica.synced_at is None else replica.synced_at
             own_account_id = tracker.route and tracker.route.heartbeat.account_id
             has_other_owner |= own_account_id != (heartbeat and heartbeat.account_id)
-            self._replicas[stripe.stripe_index].record_replicas(stripe.version)
+            replica.record_replicas(stripe.version)
             if heartbeat is None:
                 continue
             heartbeat = replace(heartbeat, owner=context.resolve_contact(heartbeat.owner, sender_id))
-            tracker.record_heartbeat(heartbeat, stripe.heartbeat_age_s, sender_id)
+            is_repetition &= not tracker.record_heartbeat(heartbeat, stripe.heartbeat_age_s, sender_id)
             heights = merge_heights(stripe.version.heights, {heartbeat.account_id: heartbeat.height})
             goal = Version(heights, stripe.version.heads)
             if stripe.is_synced and is_witness:
-                self._replicas[stripe.stripe_index].record_goal(goal, context.clock.now - stripe.heartbeat_age_s)
+                replica.record_goal(goal, context.clock.now - stripe.heartbeat_age_s)
+                # The ages of one heartbeat differ by its time in transit.
+                is_repetition &= replica.synced_at is None or replica.synced_at < synced_at + context.clock.poll_s
             if (reported := self._reported.get(neighbor)) is not None:
                 reported.heartbeats[stripe.stripe_index] = heartbeat
         if has_other_owner and not report.is_partner and not self._neighbors.is_partner(neighbor):
             self._neighbors.add_partner(connection.contact)
+        return is_repetition
 
     def advance(self, profile: Profile, joins_digest: int) -> None:
         context, clock, linked = self._context, self._context.clock, self._neighbors.linked

@@ -88,10 +88,12 @@ class Neighbors:
     def handle_connected(self) -> None:
         self._draw_at = -math.inf
 
-    def handle_report(self, connection: Connection, report: NeighborReport) -> Neighbor:
-        neighbor = self.get_or_add(connection)
-        neighbor.report = report
+    def handle_report(self, neighbor: Neighbor, report: NeighborReport) -> bool:
+        """Return whether `report` repeats the neighbor's role, joins and versions."""
+        connection, previous, neighbor.report = neighbor.connection, neighbor.report, report
+        is_repetition = previous is not None and _get_role(previous) == _get_role(report)
         for stripe in report.stripes:
+            is_repetition &= neighbor.versions.get(stripe.stripe_index) == stripe.version
             neighbor.versions[stripe.stripe_index] = stripe.version
             self.revisions[stripe.stripe_index] += 1
         if report.sample is not None:
@@ -101,7 +103,7 @@ class Neighbors:
             self.punch_candidates.put(
                 contact.peer_id, self._context.resolve_contact(contact, connection.contact.peer_id)
             )
-        return neighbor
+        return is_repetition
 
     def discard_version(self, peer_id: int, stripe_index: int, version: Version) -> None:
         """Forget that `peer_id` has reported `version`, so that it is no source until it reports again."""
@@ -239,6 +241,10 @@ class Neighbors:
         if neighbor is None or neighbor.connection is not connection:
             neighbor = self._by_peer_id[connection.contact.peer_id] = Neighbor(connection)
         return neighbor
+
+
+def _get_role(report: NeighborReport) -> object:
+    return report.is_partner, report.profile, report.joins_digest
 
 
 def _is_useful(neighbor: Neighbor) -> bool:

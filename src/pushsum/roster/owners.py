@@ -33,11 +33,13 @@ class OwnerTracker:
         # The preferred owner that is alive, as of the last `advance` or heartbeat.
         self.route: OwnerRoute | None = None
 
-    def record_heartbeat(self, heartbeat: Heartbeat, age_s: float, sender_id: int) -> None:
+    def record_heartbeat(self, heartbeat: Heartbeat, age_s: float, sender_id: int) -> bool:
+        """Return whether `heartbeat` is new."""
         known = self._routes.get(heartbeat.account_id)
-        if known is None or heartbeat.version > known.heartbeat.version:
+        if is_new := known is None or heartbeat.version > known.heartbeat.version:
             self._routes.put(heartbeat.account_id, OwnerRoute(heartbeat, self._context.clock.now - age_s, sender_id))
             self.advance(self._context.connections.timeouts.failure_s)
+        return is_new
 
     def is_alive(self, account_id: int) -> bool:
         route = self._routes.get(account_id)

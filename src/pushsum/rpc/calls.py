@@ -102,8 +102,11 @@ class Calls(Generic[B]):
     def evict_payload(self, reference: PayloadReference) -> None:
         self._store.evict_payload(reference)
 
-    def handle_message(self, connection: Connection, message: CallMessage) -> None:
-        """Process `message`. Raise ProtocolError if it is malformed, or completes a payload with another digest."""
+    def handle_message(self, connection: Connection, message: CallMessage) -> bool:
+        """Process `message`, and return True if it is sure to have changed no `Call` or `Request`.
+
+        Raise ProtocolError if it is malformed, or completes a payload with another digest.
+        """
         _check_message(message, 0)
         match message:
             case CallRequest() | CallPoll():
@@ -116,17 +119,16 @@ class Calls(Generic[B]):
                 self._caller.handle_status(connection, message)
             case CallReleaseReply():
                 self._caller.handle_release_reply(connection, message)
+                return True
             case ChunkRequest():
                 # Behind a window of chunks, this peer's own requests would leave the other direction idle.
                 if self._downloads.has_new_fetch:
                     self._downloads.advance()
                 self._store.send_chunk(connection, message)
+                return True
             case ChunkReply():
-                # A chunk can end fetches in both directions. All must be collected, even if one step raises.
-                with ExitStack() as stack:
-                    stack.callback(self._callee.collect_requests)
-                    stack.callback(self._caller.collect_replies)
-                    self._downloads.handle_chunk(connection, message)
+                return not self._handle_chunk(connection, message)
+        return False
 
     def advance(self) -> None:
         """Connect, poll, expire, request chunks, and schedule the timers. Call it last in each batch."""
@@ -135,6 +137,19 @@ class Calls(Generic[B]):
         self._callee.advance()
         # Last, so that no chunk is requested for a call that has just ended.
         self._downloads.advance()
+
+    def _handle_chunk(self, connection: Connection, chunk: ChunkReply) -> bool:
+        """Return whether `chunk` has ended a fetch."""
+        fetch_count = self._downloads.fetch_count
+        try:
+            self._downloads.handle_chunk(connection, chunk)
+        finally:
+            if has_ended_fetch := self._downloads.fetch_count < fetch_count:
+                # A chunk can end fetches in both directions. All must be collected, even if one step raises.
+                with ExitStack() as stack:
+                    stack.callback(self._callee.collect_requests)
+                    self._caller.collect_replies()
+        return has_ended_fetch
 
     def _start_local_call(self, contact: Contact, body: B, payloads: Sequence[bytes]) -> Call[B]:
         def cancel_call() -> None:

@@ -176,6 +176,10 @@ class Downloads:
         # Whether a fetch has started since the last `advance`.
         self.has_new_fetch = False
 
+    @property
+    def fetch_count(self) -> int:
+        return len(self._fetches)
+
     def start_fetch(self, source: Contact, content: CallContent) -> Fetch:
         """Start to download what the store lacks of `content`. The result has failed if that exceeds the capacity."""
         self._store.check_inbound(content)

@@ -129,6 +129,9 @@ class SeedCore:
         self._documents.start_round()
         self._directory.start_round()
 
+    def advance_if_changed(self, now: float) -> None:
+        self.advance(now)
+
     def advance(self, now: float) -> None:
         self.overlay.set_time(now)
         self._clock.clear_timer()
