@@ -106,7 +106,7 @@ class Ownership:
         self.term: Term | None = None
         self._ownerless_since: float | None = None
         self._transfer: Call[CallBody] | None = None
-        self._transfer_at = self._stalled_at = -math.inf
+        self._transfer_at = self._stalled_at = self._heartbeat_at = -math.inf
         # The last neighbor that has not answered a transfer in time, and until when it is no successor.
         self._silent: tuple[int, float] = 0, -math.inf
         # The replica whose tentative sums were last decided.
@@ -276,13 +276,15 @@ class Ownership:
         swarm_time = clock.swarm_time
         if route is not None and is_latest and route.heartbeat.epochs != epochs:
             is_latest, swarm_time = False, max(swarm_time, math.nextafter(route.heartbeat.swarm_time, math.inf))
-        if route is not None and is_latest and not clock.is_due(route.sent_at + clock.period_s):
+        if route is not None and is_latest and not clock.is_due(self._heartbeat_at):
             return
+        # Without blocks, all stripes repeat theirs at the start of a round, and so share most reports.
+        self._heartbeat_at = clock.get_time(clock.swarm_round + 1) if is_latest else clock.now + clock.period_s
         heartbeat = Heartbeat(account_id, heights[account_id], swarm_time, context.contact, epochs)
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
             self._replica.record_goal(self._replica.version, clock.now)
-        clock.schedule(clock.now + clock.period_s)
+        clock.schedule(self._heartbeat_at)
 
     def _settle_sum(self, collection: Collection, total: Sum) -> None:
         accounts, rng = self._replica.accounts, self._context.rng
