@@ -209,10 +209,13 @@ class AccountSet:
         return self._counted[1]
 
     def compute_total(self) -> Sum:
-        """Return `total` with its masses. Equal replicas add in the same order, and so agree bit for bit."""
+        return self.compute_narrow_total().convert_masses(widen_mass)
+
+    def compute_narrow_total(self) -> Sum:
+        """Return `total` with its masses, which may be float32. Equal replicas agree bit for bit."""
         sums = [self.by_id[account_id].final for account_id in sorted(self.by_id)]
         sums += [self.viable_sums[key] for key in self.counted_keys]
-        return reduce(Sum.add_masses, sums, Sum(self.total)).convert_masses(widen_mass)
+        return reduce(Sum.add_masses, sums, Sum(self.total))
 
     def drop_model_masses(self) -> "AccountSet":
         """Return the replica without the joined models, which no longer count once the swarm has trained."""

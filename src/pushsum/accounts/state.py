@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from functools import cached_property
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from pushsum.accounts.account import AccountSet
 from pushsum.accounts.author_log import AuthorLog
@@ -19,7 +20,7 @@ from pushsum.accounts.sums import Sum, add_masses, create_zero_mass
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.weights import to_float
 from pushsum.errors import CorruptDataError
-from pushsum.tensors.arithmetic import convert_to_estimate
+from pushsum.tensors.arithmetic import convert_to_estimate, scale_and_add
 from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.stripes import Stripe
 
@@ -109,26 +110,29 @@ class ReplicaState:
         model = self.compute_model(stripe_index, total or self.accounts[stripe_index].compute_total())
         return convert_to_estimate(model, self.stripes[stripe_index].size, self.schema.estimate_dtype)
 
-    def compute_average(self, stripe_index: int, total: Sum | None = None) -> Array:
-        """Return the stripe's estimate if `total` is all that counts, by default that of the accounts."""
-        total = total or self.accounts[stripe_index].compute_total()
-        model = self.compute_model(stripe_index, total)
-        average = self.divide_updates(stripe_index, total)
-        return np.add(model, average, out=average) if len(model) and len(average) else add_masses(model, average)
+    def compute_average(self, stripe_index: int, total: Sum | None = None, dtype: DTypeLike = np.float64) -> Array:
+        """Return the stripe's estimate if `total` is all that counts, by default that of the accounts.
+
+        It has `dtype` if any update counts, and otherwise that of the model.
+        """
+        total = total or self.accounts[stripe_index].compute_narrow_total()
+        model, weight = self.compute_model(stripe_index, total), self._find_update_divisor(stripe_index, total)
+        return scale_and_add(total.mass, np.divide, weight, model, dtype) if weight and len(total.mass) else model
 
     def divide_updates(self, stripe_index: int, total: Sum) -> Float64Array:
-        """Return the average of the updates in `total`. Its divisor keeps an author whose join has dropped out."""
-        header = total.header
-        min_units = (
-            header.weight_units
-            + self.get_carried_weight_units(stripe_index)
-            + sum(header.find_missing_joins().values())
-        )
-        return self.divide_mass(stripe_index, total, total.mass, max(min_units, header.author_weight_units))
+        """Return the average of the updates in `total`."""
+        return _divide_mass(total.mass, self._find_update_divisor(stripe_index, total))
 
-    def divide_mass(self, stripe_index: int, total: Sum, mass: Float64Array, min_units: int = 0) -> Float64Array:
+    def divide_mass(self, stripe_index: int, total: Sum, mass: Array) -> Float64Array:
         weight_units = total.header.weight_units + self.get_carried_weight_units(stripe_index)
-        return mass / to_float(max(weight_units, min_units)) if weight_units > 0 else create_zero_mass()
+        return _divide_mass(mass, to_float(max(0, weight_units)))
+
+    def _find_update_divisor(self, stripe_index: int, total: Sum) -> float:
+        """Return the weight of the updates in `total`, or 0. It keeps the authors whose joins have dropped out."""
+        header = total.header
+        if (weight_units := header.weight_units + self.get_carried_weight_units(stripe_index)) <= 0:
+            return 0.0
+        return to_float(max(weight_units + sum(header.find_missing_joins().values()), header.author_weight_units))
 
     def verify(self) -> None:
         """Raise CorruptDataError unless every mass is finite and has the size of its stripe."""
@@ -142,6 +146,10 @@ class ReplicaState:
             masses += [branch.values for branch in self.progress[index].branches.values()]
             if any(len(mass) not in (0, stripe.size) or not np.isfinite(mass).all() for mass in masses):
                 raise CorruptDataError(f"a mass of stripe {index} is not {stripe.size} finite values")
+
+
+def _divide_mass(mass: Array, weight: float) -> Float64Array:
+    return scale_and_add(mass, np.divide, weight, create_zero_mass()) if weight else create_zero_mass()
 
 
 def create_state(schema: TensorSchema, peer_id: int, weight_units: int) -> ReplicaState:

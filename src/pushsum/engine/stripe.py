@@ -55,4 +55,5 @@ class StripeInstance:
 
     def compute_average(self) -> Array:
         """Return the estimate, which is empty for zeros. Until any join counts, that is the joined model."""
-        return self._state.compute_average(self.layout.index, self._state.find_provisional_total(self.layout.index))
+        state, index = self._state, self.layout.index
+        return state.compute_average(index, state.find_provisional_total(index), state.schema.estimate_dtype)

@@ -1,6 +1,6 @@
 """Disk format 3, which holds a `ShareState`."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
 from functools import partial
 
@@ -12,8 +12,7 @@ from pushsum.codec.fixed_point import MAX_MAGNITUDE
 from pushsum.core.state import ShareRecord, ShareState, apply_record, estimate_replay_cost
 from pushsum.errors import ProtocolError
 from pushsum.serialization import DecodeError, Serializer
-from pushsum.storage.migrations.migrate import migrate_format1, migrate_format2
-from pushsum.storage.state_format import StateFormat
+from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload, StateFormat
 from pushsum.tensors.arithmetic import compute_max_magnitude
 
 
@@ -97,6 +96,15 @@ def _map_values(
     return replace(state, replica=replace(replica, accounts=accounts, progress=progress, step_logs=step_logs))
 
 
+def _migrate_format(
+    version: int, snapshot: Payload, batches: Iterator[Payload], load_blob: BlobLoader
+) -> tuple[ShareState, BlobEncoders]:
+    # Imported on demand: the old formats take a sixth of a peer's import time.
+    from pushsum.storage.migrations.migrate import migrate_format1, migrate_format2
+
+    return (migrate_format1 if version == 1 else migrate_format2)(snapshot, batches, load_blob)
+
+
 SHARE_FORMAT: StateFormat[ShareState, ShareRecord] = StateFormat(
     version=3,
     snapshot_serializer=_SnapshotSerializer(),
@@ -104,5 +112,5 @@ SHARE_FORMAT: StateFormat[ShareState, ShareRecord] = StateFormat(
     apply_record=apply_record,
     estimate_replay_cost=estimate_replay_cost,
     verify_state=ShareState.verify,
-    migrations={1: migrate_format1, 2: migrate_format2},
+    migrations={version: partial(_migrate_format, version) for version in (1, 2)},
 )

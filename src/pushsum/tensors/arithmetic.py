@@ -36,17 +36,21 @@ def add_scaled(target: Float64Array, values: Array, scale: float) -> None:
             target[chunk] += scratch
 
 
-def scale_and_add(values: Array, operation: np.ufunc, operand: float, addend: Array) -> Float64Array:
-    """Return `operation(values, operand) + addend` as a new float64 array. An empty `addend` is omitted."""
-    result = np.empty(len(values))
+def scale_and_add(
+    values: Array, operation: np.ufunc, operand: float, addend: Array, dtype: DTypeLike = np.float64
+) -> Array:
+    """Return `operation(values, operand) + addend`, computed in float64, as a new array of an estimate's `dtype`.
+
+    An empty `addend` is omitted.
+    """
+    result = np.empty(len(values), dtype)
     # A ufunc that converts its own inputs takes twice as long as these copies.
     for chunk, scratch in iterate_chunks(len(values)):
-        output = result[chunk]
-        output[:] = values[chunk]
-        operation(output, operand, out=output)
+        scratch[:] = values[chunk]
+        operation(scratch, operand, out=scratch)
         if len(addend):
-            scratch[:] = addend[chunk]
-            output += scratch
+            scratch += addend[chunk].astype(np.float64, copy=False)
+        result[chunk] = round_to_float32(scratch) if result.itemsize == 4 else scratch
     return result
 
 
