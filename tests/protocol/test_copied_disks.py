@@ -193,8 +193,9 @@ def test_an_update_between_the_backups_of_all_peers_counts_whole_after_their_res
     assert_heals_to(swarm, 2.0, 4)
 
 
-def test_an_update_is_not_magnified_after_the_restore_of_the_only_peer_that_was_running(restore_backup):
-    swarm = create_swarm("abc")
+@pytest.mark.parametrize("seed", range(4))
+def test_an_update_is_not_magnified_after_the_restore_of_the_only_peer_that_was_running(restore_backup, seed):
+    swarm = create_swarm("abc", seed=seed)
     backup = swarm.take_backup("a")
     for name in "bc":
         complete_handover(swarm, name, is_permanent=False)

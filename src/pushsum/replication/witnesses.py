@@ -13,6 +13,8 @@ from pushsum.roster.neighbors import Neighbors
 
 # Most of a large fleet is never online at once, and each account that waits costs every peer a stripe.
 _MAX_WAIT_ROUNDS = 360
+# A peer that has joined since the backup, and has kept running, dials its lost partners once a round.
+_MIN_WAIT_ROUNDS = 1.5
 
 
 class Witnesses:
@@ -39,7 +41,9 @@ class Witnesses:
         if witnesses and self._confirm_at is None:
             self._confirm_at = clock.now + _MAX_WAIT_ROUNDS * clock.period_s
         has_most_weight = (
-            bool(witnesses) and sum(map(self._known_units.__getitem__, self._seen_ids)) > self._required_units
+            bool(witnesses)
+            and sum(map(self._known_units.__getitem__, self._seen_ids)) > self._required_units
+            and clock.is_due(self._context.started_at + _MIN_WAIT_ROUNDS * clock.period_s)
         )
         is_overdue = self._confirm_at is not None and clock.now >= self._confirm_at
         if (
