@@ -1,5 +1,6 @@
 """This peer and those that it has met, as the overlay and an audit need them."""
 
+from pushsum.base import tuning
 from pushsum.base.contacts import Contact, SavedContacts
 from pushsum.base.limits import BoundedDict
 from pushsum.core.writer import RecordWriter
@@ -57,7 +58,9 @@ class KnownPeers:
         self._resumed.pop(peer_id, None)
 
     def save_contacts(self, contacts: SavedContacts) -> None:
-        self._writer.write_record(contacts)
+        """Sync each of the first few. A power loss could otherwise leave only the seeds, if nothing else syncs."""
+        saved_count, count = (len(each.view) + len(each.lost) for each in (self.saved_contacts, contacts))
+        self._writer.write_record(contacts, sync=saved_count < count <= tuning.SHUFFLE_SIZE)
 
     def has_peer_left(self, peer_id: int) -> bool:
         """Return False for a copied directory, whose id is that of no join."""
