@@ -21,6 +21,9 @@ _MAX_COLLECTION_COUNT = 8
 _QUIET_ROUNDS = 0.25
 # An author repeats its offer at every heartbeat.
 _OFFER_ROUNDS = 2.5
+# A block of a few updates costs as much as one of all. So from this many members, collections of one kind with less
+# than this fraction of them are this far apart. See journal/resource-use.md.
+_MIN_PACED_MEMBER_COUNT, _SMALL_COLLECTION_FRACTION, _SMALL_COLLECTION_ROUNDS = 64, 1 / 8, 4
 
 
 @dataclass(frozen=True, slots=True)
@@ -54,6 +57,8 @@ class Collector:
         self._offered_at = self._started_at = -math.inf
         # The offers were last found too few at this time, and none has arrived since.
         self._recheck_at = -math.inf
+        # By kind and whether it is slow, the time before which no further small collection starts.
+        self._paced_until: dict[tuple[UploadKind, bool], float] = {}
         self.round_count = 0
 
     @property
@@ -155,14 +160,34 @@ class Collector:
             offers = self._tasks.epochs.select_offers(self._stripe_index, offers)
         outsiders = [each.author for each in offers if each.capability >= Capability.BUDGETED]
         min_count = settings.min_aggregation_count if self._context.has_masked_batches else 0
+        has_postponed = False
         for kind, group in _group_by_kind(offers, min_count).items():
             if self._tasks.epochs is not None and len(self._open) >= _MAX_COLLECTION_COUNT:
                 break
             if kind.needs_full_batch and len(group) < min_count:
                 continue
             for part in filter(None, self._split_offers(kind, group, min_count)):
-                self._start_collection(kind, part, [self._context.contact, *outsiders])
+                if self._try_admit_collection(kind, part):
+                    self._start_collection(kind, part, [self._context.contact, *outsiders])
+                else:
+                    has_postponed = True
         self.round_count += self._started_at == self._context.clock.now
+        if has_postponed:
+            # Otherwise each further offer would start a round.
+            self._started_at = self._context.clock.now
+
+    def _try_admit_collection(self, kind: UploadKind, offers: Sequence[EntryOffer]) -> bool:
+        """Return False if `offers` are a few updates that should wait for more, since a similar block is recent."""
+        clock, member_count = self._context.clock, self._context.state.join_totals.member_count
+        is_small = member_count >= _MIN_PACED_MEMBER_COUNT and len(offers) < _SMALL_COLLECTION_FRACTION * member_count
+        is_urgent = any(each.capability is Capability.UNAVAILABLE for each in offers)
+        if kind.lane is not Lane.UPDATE or self._tasks.epochs is not None or not is_small or is_urgent:
+            return True
+        self._paced_until = {key: until for key, until in self._paced_until.items() if until > clock.now}
+        if (key := (kind, any(each.is_slow for each in offers))) in self._paced_until:
+            return False
+        self._paced_until[key] = clock.now + _SMALL_COLLECTION_ROUNDS * clock.period_s
+        return True
 
     def _start_collection(self, kind: UploadKind, offers: Sequence[EntryOffer], outsiders: Sequence[Contact]) -> None:
         context, index, rng = self._context, self._stripe_index, self._context.rng
