@@ -35,6 +35,8 @@ from pushsum.wire.messages.offers import EntryOffer
 from pushsum.wire.messages.reports import Heartbeat
 from pushsum.wire.messages.shares import CallBody
 
+# After this many heartbeats without a block, those of all stripes move to the start of a round, and share renewals.
+_IDLE_HEARTBEAT_COUNT = 8
 # The rounds with offers after which an owner passes the role on.
 _TERM_ROUND_COUNT = 16
 # No owner passes the role on sooner, unless it is stopping. Reports of the load are stale until then.
@@ -106,7 +108,9 @@ class Ownership:
         self.term: Term | None = None
         self._ownerless_since: float | None = None
         self._transfer: Call[CallBody] | None = None
-        self._transfer_at = self._stalled_at = self._heartbeat_at = -math.inf
+        self._transfer_at = self._stalled_at = -math.inf
+        # When the next heartbeat is due, and how many in a row have had no new block.
+        self._heartbeat_at, self._repeat_count = -math.inf, 0
         # The last neighbor that has not answered a transfer in time, and until when it is no successor.
         self._silent: tuple[int, float] = 0, -math.inf
         # The replica whose tentative sums were last decided.
@@ -278,8 +282,9 @@ class Ownership:
             is_latest, swarm_time = False, max(swarm_time, math.nextafter(route.heartbeat.swarm_time, math.inf))
         if route is not None and is_latest and not clock.is_due(self._heartbeat_at):
             return
-        # Without blocks, all stripes repeat theirs at the start of a round, and so share most reports.
-        self._heartbeat_at = clock.get_time(clock.swarm_round + 1) if is_latest else clock.now + clock.period_s
+        self._repeat_count = self._repeat_count + 1 if is_latest else 0
+        is_idle = self._repeat_count >= _IDLE_HEARTBEAT_COUNT
+        self._heartbeat_at = clock.get_time(clock.swarm_round + 1) if is_idle else clock.now + clock.period_s
         heartbeat = Heartbeat(account_id, heights[account_id], swarm_time, context.contact, epochs)
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
