@@ -40,6 +40,8 @@ If the range is older than all gaps that are kept, the original may have had it 
 | Plain updates while current | 2 |
 | Also plain updates before it is current | up to 6 |
 
+Only gaps in the manifest are filled, so each run whose update is still pending adds a row until the next run.
+
 ## What failed
 
 - With disjoint labels, a restore that had saved an update was no longer noticed, since nothing conflicted. It is now noticed by the original's labels in the gap.
