@@ -79,6 +79,6 @@ def test_coding_keeps_every_bit(dtype):
 
 def test_vectors_and_matrices_without_a_negative_value_get_no_grid():
     for shape, values in [((2**21,), [1.0, -1.0]), ((2**15, 64), [1.0, 1e-9])]:
-        schema = TensorSchema.from_tensors({"variance": np.zeros(shape, np.float32)})
+        schema = TensorSchema.from_tensors({"scale": np.zeros(shape, np.float32)})
         stripe = split_model(schema)[0]
         assert choose_grids(schema, stripe, np.resize(values, stripe.size), np.ones(stripe.size), 4.0, 3e-4) == ()

@@ -92,3 +92,18 @@ def test_a_variance_far_below_the_rms_of_its_tensor_stays_positive():
         estimate = swarm.devices["a"].get_estimate().tensors["variance"]
         assert (estimate > 0).all()
         assert estimate == pytest.approx(variances, abs=1e-9)
+
+
+@pytest.mark.parametrize(("shape", "compress"), [((9000,), False), ((40, 50), False), ((512, 256), True)])
+def test_steps_keep_the_tiny_variances_of_a_large_tensor_positive(shape, compress):
+    variances = np.geomspace(1, 1e-30, np.prod(shape))
+    swarm = create_swarm("abc", workload=FixedWorkload({"norm.running_var": variances.reshape(shape)}), stripe_count=1)
+    for update_id in "xy":
+        options = {"delta": -0.9 * variances, "update_id": update_id, "as_step": True, "compress": compress}
+        for device in swarm.devices.values():
+            device.call(lambda core, now, options=options: core.submit_update(now=now, **options))
+        variances = 0.1 * variances
+        swarm.run_rounds(4)
+        estimate = swarm.devices["a"].get_estimate().tensors["norm.running_var"].ravel()
+        assert (estimate > 0).all()
+        assert estimate == pytest.approx(variances, abs=1e-9)

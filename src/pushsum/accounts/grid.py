@@ -16,6 +16,7 @@ from pushsum.codec.exact import round_to_fixed_point
 from pushsum.codec.fixed_point import FixedPoint, Segments
 from pushsum.tensors.arithmetic import compute_rms
 from pushsum.tensors.stripes import Stripe
+from pushsum.tensors.variance_names import is_variance_name
 
 # The error of all remainders over the tolerance, if each step were a power of two. On average it is 0.7 times that.
 _ERROR_RATIO = 1.875
@@ -117,7 +118,8 @@ def find_fine_segments(state: ReplicaState, stripe_index: int, reference: Array)
     stripe, is_fine = state.stripes[stripe_index], []
     specs = [spec for spec in state.schema.specs if spec.size][stripe.tensor_range]
     for spec, (start, end) in zip(specs, pairwise(stripe.bounds), strict=True):
-        is_variance = len(spec.shape) == 1 and spec.size <= _MAX_VARIANCE_SIZE and reference[start:end].min() >= 0
+        is_candidate = (len(spec.shape) == 1 and spec.size <= _MAX_VARIANCE_SIZE) or is_variance_name(spec.name)
+        is_variance = is_candidate and reference[start:end].min() >= 0
         is_fine.append(spec.size <= _MAX_TINY_SIZE or "float" not in spec.dtype or is_variance)
     return np.array(is_fine, np.bool_)
 

@@ -17,6 +17,7 @@ import numpy as np
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.stripes import Stripe, clip_segments
+from pushsum.tensors.variance_names import is_variance_name
 
 ROW_SIZE = 64
 # Smaller models, tensors and segments cost few bytes, and stay exact. So do vectors, which include most statistics.
@@ -65,7 +66,8 @@ def _build_row_layout(schema: TensorSchema, start: int, stop: int) -> RowLayout:
         spec, offset = specs[index], (start + first - schema.bounds[index]) % ROW_SIZE
         sizes.append(np.diff(np.r_[0, ROW_SIZE - offset : last - first : ROW_SIZE, last - first]).astype(np.uint8))
         is_large = schema.size >= MIN_MODEL_SIZE and spec.size >= _MIN_TENSOR_SIZE and last - first >= _MIN_SEGMENT_SIZE
-        is_compressible.append(is_large and len(spec.shape) > 1 and "float" in spec.dtype)
+        is_matrix = len(spec.shape) > 1 and "float" in spec.dtype
+        is_compressible.append(is_large and is_matrix and not is_variance_name(spec.name))
     row_bounds = tuple(np.cumsum([0, *map(len, sizes)]).tolist())
     return RowLayout(np.concatenate(sizes), row_bounds, tensor_indexes, np.array(is_compressible))
 

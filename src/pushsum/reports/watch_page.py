@@ -25,7 +25,7 @@ _MAX_GAP_RATIO = 5
 _NOTES = (
     "Dotted vertical lines mark new generations, and gaps mark failed or missing samples.",
     "Refused steps were stale, over a limit, or trained from another model. Exposed steps went up in too small a sum.",
-    "A phone that stops within a window of fleet metrics reports its steps in it only if it has called record_metric.",
+    "A phone that stops within a window of fleet metrics reports its steps only if it has called record_metric in it.",
 )
 # Each series is named after a field of Sample or of WindowSample.
 _PEER_PLOTS = (

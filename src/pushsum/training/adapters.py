@@ -9,7 +9,8 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.roles import TensorRole, create_initial_state, infer_roles, split_name
+from pushsum.tensors.variance_names import split_name
+from pushsum.training.roles import TensorRole, create_initial_state, infer_roles
 from pushsum.training.selection import TensorSelection
 from pushsum.training.weight_copies import (
     ModelStateCopies,

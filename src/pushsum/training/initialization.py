@@ -8,9 +8,10 @@ when the loop does not train, is restored.
 import numpy as np
 
 from pushsum.base.arrays import Tensors
+from pushsum.tensors.variance_names import split_name
 from pushsum.training.adapters import ModelAdapter
 from pushsum.training.lazy_buffers import LazyBuffers
-from pushsum.training.roles import TensorRole, is_initialization_flag, split_name
+from pushsum.training.roles import TensorRole, is_initialization_flag
 
 
 class InitializationFlags:

@@ -8,6 +8,7 @@ from collections.abc import Collection
 import numpy as np
 
 from pushsum.base.arrays import Array
+from pushsum.tensors.variance_names import is_variance_name, split_name
 
 _OPTIMIZER_KEYS = {"opt_state", "opt_states", "optimizer", "optimizer_state", "optimizer_state_dict"}
 _OPTIMIZER_KEYS |= {"exp_avg", "exp_avg_sq", "max_exp_avg_sq", "momentum_buffer"}
@@ -20,7 +21,6 @@ _STATISTIC_KEYS = {
     "mean_ema",
     "var_ema",
 }
-_VARIANCE_KEY_PATTERN = re.compile(r"(.*_)?(var|variance|std|stddev)(_ema)?")
 # The accumulators of gradients in Optax and PyTorch.
 _MOMENT_KEYS = {"trace", "mu", "nu", "nu_max", "ema", "e_g", "e_x", "acc_grads", "grad_acc", "sum_of_squares"}
 _MOMENT_KEYS |= {"m", "v", "v_row", "v_col", "exp_avg", "exp_avg_sq", "max_exp_avg_sq", "momentum_buffer"}
@@ -66,9 +66,7 @@ def infer_roles(names: Collection[str]) -> dict[str, TensorRole]:
 
 def get_statistic_role(name: str) -> TensorRole:
     """Return VARIANCE or STATISTIC for a tensor that is known not to be a parameter."""
-    path = split_name(name)
-    is_variance = _VARIANCE_KEY_PATTERN.fullmatch(path[-1]) and "log" not in path[-1].split("_")
-    return TensorRole.VARIANCE if is_variance or "var_ema" in path else TensorRole.STATISTIC
+    return TensorRole.VARIANCE if is_variance_name(name) else TensorRole.STATISTIC
 
 
 def is_moment(name: str) -> bool:
@@ -93,8 +91,3 @@ def create_initial_state(name: str, values: Array) -> Array:
         # This view allocates one element.
         return np.broadcast_to(np.zeros((), values.dtype), values.shape)
     return np.array(values)
-
-
-def split_name(name: str) -> tuple[str, ...]:
-    # Flax NNX wraps each leaf in a variable.
-    return tuple(re.split(r"[./]", name.removesuffix(".value")))

@@ -11,7 +11,8 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import InvalidInputError
-from pushsum.training.roles import is_moment, split_name
+from pushsum.tensors.variance_names import split_name
+from pushsum.training.roles import is_moment
 
 _COPY_KEY_PATTERN = re.compile(
     r"z|x0|p0|init_particles|init_params|params0|trac|(.*_)?(master|slow|fp32|cached_params?)(_.*)?"
