@@ -197,3 +197,21 @@ def test_a_peer_that_was_killed_in_a_suspend_pulls_nothing_back():
     swarm.devices["a"].start()
     assert_stays_within(swarm, 3.0, 3.0, 16)
     assert_converges_to(swarm, 3.0)
+
+
+@pytest.mark.parametrize(("age_rounds", "is_published"), [(0, True), (13, False)])
+def test_a_step_that_many_blocks_have_passed_is_dropped_only_if_it_is_old_too(age_rounds, is_published):
+    swarm = create_swarm("abc", staleness_limit_rounds=12)
+    submit_update(swarm, "a", 1.0, as_step=True)
+    wait_for_convergence(swarm)
+    swarm.devices["c"].stop()
+    for _ in range(20):
+        submit_update(swarm, "a", 1.0, as_step=True)
+        swarm.run_rounds(1.5)
+    swarm.network.set_offline("c", True)
+    swarm.devices["c"].start()
+    receipt = submit_update(swarm, "c", 1.0, as_step=True)
+    swarm.run_rounds(age_rounds)
+    swarm.network.heal()
+    wait_for_convergence(swarm)
+    assert bool(swarm.devices["c"].get_receipt(receipt.update_id).scale) == is_published
