@@ -24,6 +24,7 @@ class Fleet:
         settings = {"mixing": mixing, "staleness_limit_rounds": STALENESS_LIMIT_ROUNDS} | settings
         self.checker = StepChecker(monkeypatch, mixing)
         self.swarm = create_swarm("", workload=FixedWorkload({"w": np.zeros(MODEL_SIZE)}), seed=seed, **settings)
+        self.checker.get_round = lambda: self.swarm.scheduler.now / self.swarm.period_s
         self.names = [f"phone{index}" for index in range(phone_count)]
         self.phones = {}
         self._monkeypatch = monkeypatch
@@ -109,6 +110,7 @@ class Fleet:
         devices = [device for device in self.swarm.devices.values() if device.node is not None]
         tolerance = 1e-3 + self.checker.tolerance
         self.checker.check_completeness(devices)
+        self.checker.check_drop_ages(self.swarm.config.settings.staleness_limit_rounds)
         for device in devices:
             self.checker.check_estimate(device)
             estimate = device.get_estimate()

@@ -59,9 +59,9 @@ def merge_branches(first, second):
 
 
 class StripeChecker:
-    def __init__(self, layout, tolerance, get_time):
-        self._get_time = get_time
-        # By step, the time and the number of blocks when it was saved. For each drop, how much both have grown since.
+    def __init__(self, layout, tolerance, get_round):
+        self._get_round = get_round
+        # By step, the round and the number of blocks when it was saved. For each drop, how much both have grown since.
         self._saved_at, self.drop_ages = {}, []
         self._tolerance = tolerance
         self.layout = layout
@@ -77,13 +77,14 @@ class StripeChecker:
         for label in [each for each in steps if each > published_stop and each not in labels]:
             del steps[label]
         steps[entry.stop] = step
-        self._saved_at[step] = self._get_time(), len(self.branches)
+        self._saved_at[step] = self._get_round(), len(self.branches)
 
     def record_drop(self, entry):
         self.dropped_steps.add(step := self._steps[entry.author_id].pop(entry.stop, None))
         if step is not None:
-            time, block_count = self._saved_at[step]
-            self.drop_ages.append((self._get_time() - time, len(self.branches) - block_count))
+            saved_round, block_count = self._saved_at[step]
+            if not (entry.has_other_origin or entry.published_fraction):
+                self.drop_ages.append((self._get_round() - saved_round, len(self.branches) - block_count))
 
     def record_block(self, block):
         parent, weights, rows = self.merge_heads(block.parents), {}, Manifest(block.manifest.data)
@@ -125,7 +126,7 @@ class StepChecker:
     def __init__(self, monkeypatch, mixing):
         self.tolerance = COEFFICIENT_TOLERANCES[mixing]
         self.stripes = {}
-        self.get_time = lambda: 0.0
+        self.get_round = lambda: 0.0
         # The steps that each device has acknowledged.
         self._acknowledged_steps = defaultdict(list)
         # The number of authors in each sum of steps that an aggregator has seen.
@@ -181,12 +182,17 @@ class StepChecker:
                 missing_count = sum(published.get(step, 0) < 1 - 1e-9 for step in steps)
                 assert not missing_count, f"{missing_count} steps of {device.name} are missing from stripe {index}"
 
+    def check_drop_ages(self, staleness_limit_rounds):
+        """Assert that each dropped step was stale, unless it had another origin or was the rest of a published one."""
+        ages = [min(each) for stripe in self.stripes.values() for each in stripe.drop_ages]
+        assert min(ages, default=np.inf) > staleness_limit_rounds, "a step was dropped before it was stale"
+
     def _observe_record(self, record, state):
         if not isinstance(record, StepSaved | StepDropped | StepBlockApplied | BranchInstalled):
             return
         index = record.stripe_index
         stripe = self.stripes.setdefault(
-            index, StripeChecker(state.stripes[index], self.tolerance, lambda: self.get_time())
+            index, StripeChecker(state.stripes[index], self.tolerance, lambda: self.get_round())
         )
         match record:
             case StepSaved():
