@@ -94,6 +94,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Local API](local-api.md) | How do other programs call a peer? |
 | | [Credentials](credentials.md) | How are devices enrolled and revoked? |
 | | [Device-held keys](device-held-keys.md) | How does a device enroll without revealing its key? |
+| | [Limits in certificates](device-limits.md) | How does the operator bound the weight of a device? |
 | | [Fleet metrics](fleet-metrics.md), *replaced* | How does any one peer learn the fleet's loss? |
 | | [Signed documents](signed-documents.md) | How do settings change on running peers? |
 | | [Model generations](generations.md), *partly replaced* | How is a poisoned model replaced for good? |

@@ -32,3 +32,29 @@ These were argued, not measured.
 
 Steps that wait for a full batch were collected apart from those that do not. When 40 trainers started together, the six that had not yet heard of 32 trainers formed
 a batch of their own and were exposed, and in a mixed fleet those with a budget would never have filled one.
+
+## An author uploads no stale step
+
+An author drops a stale step when it next makes an offer. An invitation for an earlier offer can arrive in the same batch of events as the blocks that make the step
+stale, and requests are answered before offers are made. The step would then be in a sum and have a receipt with the scale 0. So `prepare_upload` applies the test
+of staleness too, and refuses. A proxy in pairs keeps a step for only K/2 rounds, for the same reason.
+
+## A step in only some stripes
+
+A trainer that stops between the blocks of two stripes, and returns after K rounds, drops the rest of its step. No rule for that was found. These were argued, not built.
+
+| Option | Problem |
+|---|---|
+| Publish the rest, however old | It breaks the promise of staleness. Other trainers have since made the same progress in those stripes, so it would count twice. |
+| Take the published part back | That is another stale step, and others have trained on top of it. It also needs a full batch to stay hidden. |
+| Commit all stripes together | Every block would wait for 8 owners, and for its slowest author. One silent owner would stop all stripes. |
+| Give the whole step to a neighbor first | The neighbor could read it, and it doubles the upload. |
+
+Only the third helps if the phone never returns. A partial step changes some coordinates by a fresh step and leaves the others, and its receipt shows the smaller scale.
+
+## Variances in large tensors
+
+Only a vector of up to 8,192 values without a negative one was rounded finely and upward. Extending that to every tensor without a negative value would cost 24 bits a value, and all
+compression, for a matrix that starts as zeros or ones. So a larger tensor needs a name that the trainer also takes for a variance. With variances from 1 to 1e-30, one step that
+shrinks them by 90% had made some negative in a vector of 9,000, in a matrix, and in a compressed matrix. Now all stay positive. No rounding helps a step that was computed on a larger variance than it meets;
+a trainer repairs that when it loads the model.

@@ -34,3 +34,11 @@ A new generation does not reset the best loss, since a bad publish is a reason t
 - The launch example first had one permanent peer. Once the phones had stopped, it was not current, and every read timed out.
 - Its first fault scaled the labels by -50. The trainer's own `max_step_ratio` dropped those steps. A factor of -4 passes.
 - Revoking the phone did not remove its [step weight](bugs/revoked-trainer-pads-divisor.md).
+
+## Latency, and refused and exposed steps
+
+Block headers show only published steps, and no time of saving, so only a step's author knows these. They are four more digits of the census in the masked vector of
+[fleet metrics](metrics-in-batches.md), and need no message. As names of `record_metric` they would have used 4 of the application's 16, 14 digits each, and made every window active.
+
+A stopping peer hands its counts over only together with recorded values, because a stop should not wait for them alone. In one run of the launch example,
+the windows had 15 of the 16 steps. The page was checked in a screenshot of headless Chromium.

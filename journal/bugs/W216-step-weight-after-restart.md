@@ -22,4 +22,9 @@ announced a far lower `step_weight`. See `test_step_weights_that_grow_together_w
 `tests/protocol/test_step_mean.py`.
 
 **Last fix.** The divisor [corrects such announcements](../training-on-labelled-shares.md#the-trainer) by the growth of the steps that it has seen. See
-`test_staggered_first_steps_give_the_mean_although_their_announcements_were_far_too_low` in `tests/training/test_cohorts.py`.
+`test_staggered_first_steps_give_the_mean_although_their_announcements_were_too_low` in `tests/training/test_cohorts.py`.
+
+That needed a growth of over 8, so that data which had only grown was not taken for another unit. Below 8, the growth of a block's *first* steps now scales the
+trainers that still announce their joined weight. Three first steps of 1, 2 and 3 in different rounds then give 2 at a growth of 1.5 and of 8; before, both cases failed the test.
+At the first block nobody can know whether the others will grow too. If only one phone has, its first step now counts as little as its announcement would, which is the harmless error.
+A peer that has announced nothing, or a weight of its own that is too low, is still not corrected.

@@ -1,15 +1,59 @@
-# W283: new phones trained their own model into that of a sleeping swarm (partly fixed)
+# W283: new phones trained their own model into that of a sleeping swarm (fixed, except for equal initial models)
 
 **Found by.** A language model's independent check on real processes.
 
 **Symptom.** Three phones trained to 10 and suspended. Two new ones joined with a model of -50 through the seeds, and saved steps. After the others woke, all held -19.9.
 
-**Cause.** The new phones opened a first branch from their own model. Branches merge by step weight, whether or not they have one origin.
+**Cause.** The new phones opened a first branch from their own model. Branches merged by step weight, whether or not they had one origin.
 
-**Options.** Keeping only the heavier of two origins would erase a side's training after a partition at the start, and would let heavy newcomers erase all of it.
+**First fix.** A seed saves that the swarm has trained. An owner that hears so opens no first branch. That failed if every seed had been emptied.
 
-**Fix.** A seed saves that the swarm has trained. An owner that hears so opens no first branch, and the steps wait for the swarm's model.
+## The rule
 
-**Still open.** If every seed has been emptied, or the only public peer, no running host knows of the training. The new model then counts by its share of all step weight.
+A branch records its *origin*, the model from which it started. Branches with incompatible origins are never averaged. The merge is one of them, and lists the other's
+labels as discarded. Their receipts then have the scale 0. It is a function of the two headers, so it needs no seed and no view.
 
-**Test.** `test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm`.
+These options were argued, not measured. Two sets that have never met are symmetric, so every choice can discard the set that the operator would have kept.
+
+| Which origin stays | Problem |
+|---|---|
+| More step weight | One heavy newcomer erases all training. |
+| More blocks | Two phones write as many blocks in an hour as 20,000. |
+| More steps | Two sides that have trained equally long tie, and each stripe may choose another. |
+| The older | One trial on a developer's phone, or one wrong clock, erases all training. |
+| **The older, unless the younger has over twice its steps** | Chosen. No weight matters, and the loser has at most twice the winner's steps. |
+
+The age is the least label in the first block. Labels are wall times, and unlike an owner's clock they are equal in all stripes.
+
+| When origins are compatible | Problem |
+|---|---|
+| Equal digests | Joins are rounded, so a partition around the first step would erase one side's training although all phones had one model. |
+| A common join | A restored, untrained member would make any newcomer's model compatible. |
+| **16 random projections agree within 2%** | Chosen. Rounding gives about 0.1%, and two initializations about 140%. |
+
+## Steps on the discarded model
+
+The merge alone was not enough: a step that was trained on the loser must not be added to the winner. Removing any one of these parts fails a test in `tests/protocol/test_origins.py`.
+
+| Where the step is | What drops it |
+|---|---|
+| In the author's log | The record that changes the origin marks it, and it is dropped like a stale step. Before a first branch, the origin is the model that the peer serves. |
+| In an offer of a peer that lacks the winner | Offers and collections name their origin. |
+| In an open collection | The owner cancels it. |
+| In a trainer's model or checkpoint | The trainer follows `Status.origin_change_count`, as it follows a generation. |
+
+A receipt is computed from the discarded labels when it is read. So it is right again if a recent copy of the loser returns, and wins.
+
+## Wrong guesses
+
+- **The seeds' guard can go.** Newcomers usually have the swarm's own initial model, since the app ships it. Without the guard, five steps of 0 beside five steps from 1 to 6 gave 3.5.
+  It stays for that case.
+- **A step is rarely discarded in one stripe and dropped in another.** That is the usual end of the last step before a heal. Its receipt first kept half of its scale.
+
+## Still open
+
+- If no seed knows of the training and the newcomers have the same initial model, nothing distinguishes them from a side of a partition at the start. They count by their step weight.
+- Stripes choose independently. They can differ if the younger side has about twice the older one's steps, or if both started together and their stripes' first blocks had other authors.
+- A model from an upgrade has no known origin, and is averaged with any other.
+
+**Test.** `tests/protocol/test_origins.py`, and `test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm`.
