@@ -95,7 +95,7 @@ def decode_checkpoint(data: bytes | None) -> Checkpoint:
                 vectors = np.split(decode_vector(payload, bounds), bounds[1:-1])
                 progress = dict(zip(header["sizes"], vectors, strict=True))
                 return replace(checkpoint, deferral=Deferral(**header["deferral"]), deferred_progress=progress)
-    except (ValueError, KeyError, TypeError, ProtocolError):
+    except (ValueError, KeyError, TypeError, RecursionError, ProtocolError):
         pass
     raise InvalidInputError(f"the peer's checkpoint is not in the format {_FORMAT!r}, so a trainer did not write it")
 
