@@ -22,9 +22,9 @@ announced a far lower `step_weight`. See `test_step_weights_that_grow_together_w
 `tests/protocol/test_step_mean.py`.
 
 **Last fix.** The divisor [corrects such announcements](../training-on-labelled-shares.md#the-trainer) by the growth of the steps that it has seen. See
-`test_staggered_first_steps_give_the_mean_although_their_announcements_were_too_low` in `tests/training/test_cohorts.py`.
+`test_staggered_first_steps_give_the_mean_although_their_announcements_were_far_too_low` in `tests/training/test_cohorts.py`.
 
-That needed a growth of over 8, so that data which had only grown was not taken for another unit. Below 8, the growth of a block's *first* steps now scales the
-trainers that still announce their joined weight. Three first steps of 1, 2 and 3 in different rounds then give 2 at a growth of 1.5 and of 8; before, both cases failed the test.
-At the first block nobody can know whether the others will grow too. If only one phone has, its first step now counts as little as its announcement would, which is the harmless error.
-A peer that has announced nothing, or a weight of its own that is too low, is still not corrected.
+**Tried and reverted.** That needs a growth of over 8. Letting any growth of a block's first steps scale the trainers that still announce their joined weight gave the mean at a growth of 1.5 and of 8.
+But where one of two phones had really raised its weight to 3, the model then reached 6 instead of 8 (`test_the_next_update_is_weighted_by_the_new_amount_of_data`).
+Both cases look the same when the first block is written, and a later block cannot take its excess back. By the formula, `n` first steps in separate blocks count at most 1.6 times
+their mean for `n = 3`, and 2.4 times for a large `n`, once. Passing the right `weight` avoids it.

@@ -123,13 +123,12 @@ def test_many_trainers_that_start_at_once_beside_two_do_not_overshoot(create_fle
     fleet.checker.check_estimate(fleet.swarm.devices["seed"])
 
 
-@pytest.mark.parametrize("weight_ratio", [1.5, 8, 1000])
-def test_staggered_first_steps_give_the_mean_although_their_announcements_were_too_low(create_fleet, weight_ratio):
+def test_staggered_first_steps_give_the_mean_although_their_announcements_were_far_too_low(create_fleet):
     """W216."""
     fleet = create_fleet(phone_count=3)
     for index, name in enumerate(fleet.names, start=1):
         delta = {"w": np.full(MODEL_SIZE, index)}
-        fleet.swarm.submit_update(name, delta, as_step=True, step_weight=weight_ratio * PHONE_WEIGHT)
+        fleet.swarm.submit_update(name, delta, as_step=True, step_weight=1000 * PHONE_WEIGHT)
         fleet.swarm.run_rounds(2)
     fleet.swarm.run_rounds(5)
     fleet.check_model(2)

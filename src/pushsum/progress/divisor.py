@@ -21,15 +21,6 @@ def compute_divisor(
     return active_weight + absent_count * to_float(joins.step_weight_units) / max(1, joins.trainer_count)
 
 
-def compute_first_step_growth(step_weight: float, joined_weight: float) -> float:
-    """Return the factor for the first steps of trainers that still announce their joined weight.
-
-    The first steps in a block have `step_weight`, and their authors `joined_weight`. Nothing shows yet whether the
-    others will grow as well. If they do not, this block counts too little, which unlike too much does no harm.
-    """
-    return step_weight / joined_weight if 0 < joined_weight < step_weight <= _UNIT_RATIO * joined_weight else 1.0
-
-
 def correct_announcement(announced_weight: float, step_weight: float, joined_weight: float, author_count: int) -> float:
     """Return the expected weight of the first step of a trainer that has announced `announced_weight`.
 

@@ -12,7 +12,7 @@ from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
 from pushsum.base.weights import to_float
 from pushsum.compression.projection import Projection
-from pushsum.progress.divisor import compute_divisor, compute_first_step_growth, correct_announcement
+from pushsum.progress.divisor import compute_divisor, correct_announcement
 from pushsum.progress.step_compression import plan_projection, round_block
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
@@ -139,24 +139,14 @@ class StepWriter(Collector):
         active_ids, block_weight = author_ids | {each.author.peer_id for each in others}, to_float(header.weight_units)
         new_ids = {each for each in active_ids if each in state.joins and not state.joins[each].step_weight}
         joined_weight = to_float(sum(state.joins[each].weight_units for each in author_ids if each in state.joins))
-        weight, growth = block_weight, self._compute_growth(author_ids)
-        for offer in others:
-            step_weight, peer_id = offer.step_weight, offer.author.peer_id
-            if peer_id in new_ids and not offer.manifest:
-                is_default = step_weight == to_float(state.joins[peer_id].weight_units)
-                corrected = correct_announcement(step_weight, block_weight, joined_weight, len(author_ids))
-                step_weight = max(corrected, step_weight * growth) if is_default else corrected
-            weight += step_weight
+        weight = block_weight + sum(
+            correct_announcement(each.step_weight, block_weight, joined_weight, len(author_ids))
+            if each.author.peer_id in new_ids and not each.manifest
+            else each.step_weight
+            for each in others
+        )
         min_cohort_count = self._context.settings.min_cohort_count
         return compute_divisor(weight, len(active_ids), state.join_totals, min_cohort_count, len(new_ids))
-
-    def _compute_growth(self, author_ids: set[int]) -> float:
-        joins, manifest = self._context.state.joins, self._replica.progress.manifest
-        first_ids = [
-            each for each in author_ids if each in joins and each in self._trainers and not manifest.get_stop(each)
-        ]
-        step_weight = sum(self._trainers[each][0].step_weight for each in first_ids)
-        return compute_first_step_growth(step_weight, to_float(sum(joins[each].weight_units for each in first_ids)))
 
     def _list_trainers(self) -> list[EntryOffer]:
         """Return the peers that are training, without slow ones that need lenders, and so seldom publish."""
