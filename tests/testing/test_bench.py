@@ -40,7 +40,8 @@ def run_bench(directory, arguments):
         ),
         ("--no-convergence --phase load --phase idle", {"load": "recovery_s", "idle": "peak_rss_bytes"}),
         (
-            "--no-convergence --phase tracking --phase throughput",
+            # These figures are rates, which need several samples even if a peer pauses for a second.
+            "--no-convergence --phase tracking --phase throughput --phase-rounds 40",
             {"tracking": "median_error", "throughput": "updates_per_s"},
         ),
         (
