@@ -16,7 +16,7 @@ from pushsum.accounts.sums import Lane, SumHeader, Term, add_masses, decode_mass
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Float64Array
 from pushsum.base.weights import to_float
-from pushsum.codec.exact import encode_exact, round_to_grid
+from pushsum.codec.exact import encode_fixed_point, round_to_fixed_point
 from pushsum.codec.masked_sums import measure_extent
 from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
@@ -32,7 +32,7 @@ from pushsum.wire.messages.reports import Heartbeat
 MIN_PRIVATE_TRAINER_COUNT = 32
 # A peer counts as training for this long after a step, plus twice the time that the step took.
 _MIN_ACTIVE_ROUNDS = 2
-# `round_to_grid` keeps every step that is within these limits.
+# `round_to_fixed_point` keeps every step that is within these limits.
 _MIN_STEP, _MIN_STEP_RATIO = 2.0**-1000, 2.0**-46
 # A member that stops in a batch delays the others, so a peer whose last run ended with a step waits this long.
 _CRASH_LOOP_ROUNDS = 2
@@ -126,7 +126,7 @@ class StepAuthor:
         steps = np.ldexp(0.5, np.frexp(np.maximum(steps, _MIN_STEP))[1])
         branch = self._replica.progress.merged
         is_upward = find_fine_segments(context.state, index, branch.values if branch else np.abs(mass))
-        data = encode_exact(round_to_grid(mass, bounds, steps, context.rng, is_upward), bounds)
+        data = encode_fixed_point(round_to_fixed_point(mass, bounds, steps, context.rng, is_upward), bounds)
         # Rounding can add a step, and so can the error of `peaks`.
         peaks = np.where(peaks > 0, (np.ceil(peaks / steps) + 1) * steps, 0.0)
         stop, indexes = max(self.log.issued_label + 1, min_label), (update_index, update_index)
