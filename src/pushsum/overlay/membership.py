@@ -24,6 +24,8 @@ _SEED_RECHECK_ROUNDS = 360
 # A full view is stable once it has mixed for the first, and no contact has failed for the second.
 # It then gets a new partner only once in the second.
 _MIXING_ROUNDS, _STABLE_DIAL_ROUNDS = 32, 8
+# In a round without a dial. A shuffle in each would be a third of an idle peer's bytes.
+_STABLE_SHUFFLE_PROBABILITY = 1 / 4
 # A stable view still changes with every shuffle, and the saved contacts stay as useful as the new ones.
 _STABLE_SAVE_ROUNDS = 128
 _logger = logging.getLogger(__name__)
@@ -108,8 +110,8 @@ class Membership(OverlayComponent):
                 period_s = tuning.MIN_FULL_VIEW_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_DIAL_PERIOD_S
                 self._dial_at = clock.now + max(period_s, rounds * clock.period_s)
             self._shuffle_with(contact.address, contact.peer_id)
-        elif connections := list(self._connections):
-            self._send_shuffle(self._rng.choice(connections))
+        elif self._connections and (not self._is_stable or self._rng.random() < _STABLE_SHUFFLE_PROBABILITY):
+            self._send_shuffle(self._rng.choice(list(self._connections)))
         self._save()
 
     def add_partner(self, connection: Connection) -> None:
