@@ -17,6 +17,7 @@ from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import TARGET_ERROR, measure_worst_errors
 from pushsum.testing.simulator.traffic import count_bytes_sent
 from pushsum.testing.workloads import create_workload
+from pushsum.wire.messages.calls import CHUNK_SIZE_BYTES
 
 LOCAL_SEED_COUNT = 4
 COUNTER_NAMES = ("accounts_opened", "accounts_received", "blocks_settled", "repeated_uploads", "batches_failed")
@@ -26,7 +27,13 @@ def create_swarm(arguments: argparse.Namespace) -> Swarm:
     """Return a swarm whose peers are about to start, on machines that each know a peer of an earlier machine."""
     settings = SwarmSettings()
     links = LinkModel(2.5e6, 0.05, 1.0, arguments.full_parameters / arguments.parameters)
-    config = SwarmConfig(settings, links, choose_stripe_count(arguments.full_parameters), None, arguments.batch_delay_s)
+    stripe_count, chunk_size_bytes = (
+        choose_stripe_count(arguments.full_parameters),
+        CHUNK_SIZE_BYTES / links.model_scale,
+    )
+    config = SwarmConfig(
+        settings, links, stripe_count, None, arguments.batch_delay_s, max(256, round(chunk_size_bytes))
+    )
     workload = create_workload("reference", arguments.peers, arguments.parameters, arguments.seed)
     swarm = Swarm(config, workload, Scheduler())
     machine_size, rng = arguments.machine_size, swarm.rng
@@ -35,7 +42,11 @@ def create_swarm(arguments: argparse.Namespace) -> Swarm:
         started_at = rng.random() * arguments.skew_s
         for index in range(first_index, min(first_index + machine_size, arguments.peers)):
             seed_indexes = rng.sample(range(first_index, index), min(LOCAL_SEED_COUNT, index - first_index))
-            seed_indexes += [parent_index] if first_index else []
+            seed_indexes += (
+                [parent_index]
+                if first_index and (index > first_index or index >= arguments.founders * machine_size)
+                else []
+            )
             swarm.add_host(f"host{index}", [f"host{each}" for each in seed_indexes])
             delay_s = arguments.start_s * (index - first_index) / machine_size
             swarm.scheduler.call_at(started_at + delay_s, swarm.add_peer, f"host{index}")
@@ -108,6 +119,7 @@ def main() -> None:
     parser.add_argument("--start-s", type=float, default=10.0, help="the time in which a machine starts its peers")
     parser.add_argument("--skew-s", type=float, default=1.0, help="the time in which all machines begin")
     parser.add_argument("--one-seed", action="store_true", help="all machines know only the first peer")
+    parser.add_argument("--founders", type=int, default=1, help="the machines whose first peer has no seed")
     parser.add_argument("--batch-delay-s", type=float, default=0.02)
     parser.add_argument("--max-rounds", type=int, default=30, help="for the start, and again for the updates")
     parser.add_argument("--seed", type=int, default=0)

@@ -14,12 +14,15 @@ def test_named_and_unnamed_joins_survive_encoding():
 
 
 def test_20000_joins_with_the_longest_names_are_under_5_mb():
-    assert len(encode_joins({index: Join(1).rename(f"{index:064}") for index in range(20_000)})) == 2_140_000
+    assert len(encode_joins({index: Join(1).rename(f"{index:064}") for index in range(20_000)})) == 2_240_001
 
 
 def test_a_truncated_row_or_an_unprintable_name_is_refused():
     data = encode_joins({1: Join(5).rename("phone")})
-    for invalid_data in (*(data[:size] for size in range(1, len(data))), data[:-1] + b"\x1b", data[:-1] + b"\xff"):
+    for invalid_data in (
+        *(data[:size] for size in range(1, len(data))),
+        *(data.replace(b"o", each) for each in (b"\x1b", b"\xff", b"\0")),
+    ):
         with pytest.raises(ProtocolError):
             decode_joins(invalid_data)
 

@@ -25,7 +25,7 @@ from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restar
 def mutate_value(value, rng):
     """Return `value` with one part changed, and of the same type."""
     if isinstance(value, JoinList):
-        return JoinList(encode_joins(mutate_value(decode_joins(value.data), rng)))
+        return JoinList(encode_joins(mutate_value(dict(decode_joins(value.data)), rng)))
     if dataclasses.is_dataclass(value) and (fields := [each for each in dataclasses.fields(value) if each.init]):
         name = rng.choice(fields).name
         return dataclasses.replace(value, **{name: mutate_value(getattr(value, name), rng)})

@@ -1,27 +1,29 @@
 """The grow-only map of joins, which every peer replicates. It gives an audit and a new generation their weight."""
 
-import math
-import re
 import struct
+from bisect import bisect_left
 from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping
 from dataclasses import dataclass, field, replace
-from functools import lru_cache
-from itertools import starmap
+from functools import cached_property
 
-from pushsum.base.arrays import Buffer
+import numpy as np
+
+from pushsum.base.arrays import Array, Buffer
 from pushsum.base.weights import MAX_JOINED_WEIGHT, UNITS_PER_WEIGHT
 from pushsum.errors import ProtocolError
 
-# The join id, and the fields of `Join`.
-_ROW = struct.Struct("<Q16sIId")
-# Set in a row's id, which has 63 bits, if `name_version`, the length of `name` and `name` follow the row.
-_NAME_FLAG = 2**63
-_NAME_HEADER = struct.Struct("<HB")
-_NAME_PATTERN = re.compile(rb"[!-~]{1,64}")
+# The join id and the fields of `Join`, with `name_version` last. `name` follows, padded with zeros.
+_ROW = struct.Struct("<Q16sIIdH")
+_MAX_NAME_LENGTH = 64
+# A row is a whole number of u64 words. These are the indexes of some.
+_ID, _WEIGHT_LOW, _WEIGHT_HIGH, _VERSIONS, _STEP_WEIGHT = range(5)
+_MIN_WORD_COUNT, _MAX_WORD_COUNT = -(-_ROW.size // 8), -(-(_ROW.size + _MAX_NAME_LENGTH) // 8)
 _MAX_NAME_VERSION = 2**16 - 1
 MAX_JOIN_VERSION = 2**32 - 1
-# A new join arrives from every neighbor.
-_CACHED_ROW_COUNT = 8192
+# An odd factor for each word of a row. The constants are those of SplitMix64.
+_WORD_FACTORS = np.arange(1, 2 * _MAX_WORD_COUNT, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
+_MIX_FACTOR = np.uint64(0xBF58476D1CE4E5B9)
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,6 +60,129 @@ class Join:
         return replace(self, version=min(self.version + (self.has_left != has_left), MAX_JOIN_VERSION))
 
 
+@dataclass(frozen=True, eq=False, repr=False)
+class JoinMap(Mapping[int, Join]):
+    """Joins by id, as sorted rows of `word_count` words. 20,000 take 1.1 MB, and a merge is vectorized."""
+
+    data: bytes = b""
+    word_count: int = _MIN_WORD_COUNT
+
+    @classmethod
+    def from_mapping(cls, joins: Mapping[int, Join]) -> "JoinMap":
+        if isinstance(joins, JoinMap):
+            return joins
+        rows = [_encode_row(key, joins[key]) for key in sorted(joins)]
+        word_count = -(-max(map(len, rows), default=_ROW.size) // 8)
+        return cls(b"".join(each.ljust(8 * word_count, b"\0") for each in rows), word_count)
+
+    @cached_property
+    def rows(self) -> Array:
+        return np.frombuffer(self.data, "<u8").reshape(-1, self.word_count)
+
+    @property
+    def ids(self) -> Array:
+        return self.rows[:, _ID]
+
+    def __len__(self) -> int:
+        return len(self.data) // (8 * self.word_count)
+
+    def __iter__(self) -> Iterator[int]:
+        yield from self.ids.tolist()
+
+    def __getitem__(self, join_id: int) -> Join:
+        # Every supported platform is little-endian.
+        ids = memoryview(self.data).cast("Q")[:: self.word_count]
+        if (index := bisect_left(ids, join_id)) == len(ids) or ids[index] != join_id:
+            raise KeyError(join_id)
+        start, stop = 8 * self.word_count * index, 8 * self.word_count * (index + 1)
+        _, weight, version, generation_number, step_weight, name_version = _ROW.unpack_from(self.data, start)
+        name = self.data[start + _ROW.size : stop].rstrip(b"\0").decode()
+        return Join(int.from_bytes(weight, "little"), version, generation_number, step_weight, name, name_version)
+
+    def list_names(self) -> list[str]:
+        """Return the distinct names, without the empty one."""
+        names = self._view_names()
+        names = np.ascontiguousarray(names[names[:, 0] > 0]).view(f"S{names.shape[1]}")
+        return list(set(map(bytes.decode, names.ravel().tolist())))
+
+    def select_rows(self, selection: Array | slice) -> "JoinMap":
+        """Return the rows that `selection`, a mask or ascending indexes, names."""
+        return JoinMap(self._view_items(self.word_count)[selection].tobytes(), self.word_count)
+
+    def select_ids(self, join_ids: Array | Iterable[int]) -> "JoinMap":
+        """Return the joins that have one of `join_ids`."""
+        indexes, is_known = self._search_ids(
+            join_ids if isinstance(join_ids, np.ndarray) else np.fromiter(join_ids, "<u8")
+        )
+        return self.select_rows(np.unique(indexes[is_known]))
+
+    def find_newer(self, other: "JoinMap") -> "JoinMap":
+        """Return the joins that a merge with `other` adds or changes."""
+        indexes, is_known = self._search_ids(other.ids)
+        added, word_count = other.select_rows(~is_known), max(self.word_count, other.word_count)
+        known, candidates = self.select_rows(indexes[is_known]), other.select_rows(is_known)
+        if known.data == candidates.data:
+            return added
+        differs = (known._widen_rows(word_count) != candidates._widen_rows(word_count)).any(axis=1)
+        changed = {
+            key: merged
+            for key in known.ids[differs].tolist()
+            if (merged := (old := known[key]).merge(other[key])) is not old
+        }
+        return added.replace_rows(JoinMap.from_mapping(changed))
+
+    def replace_rows(self, other: "JoinMap") -> "JoinMap":
+        """Return the union, in which the joins of `other` replace those with the same id."""
+        if not self or not other:
+            return self or other
+        word_count = max(self.word_count, other.word_count)
+        (indexes, is_known), items = self._search_ids(other.ids), other._view_items(word_count)
+        is_added = ~is_known
+        united = np.insert(self._view_items(word_count), indexes[is_added], items[is_added])
+        united[(indexes + is_added.cumsum())[is_known]] = items[is_known]
+        return JoinMap(united.tobytes(), word_count)
+
+    def compute_digests(self) -> Array:
+        """Return a u64 for each row. Words of zeros add nothing, so it does not depend on `word_count`."""
+        return _mix_words(_mix_words(self.rows * _WORD_FACTORS[: self.word_count]).sum(axis=1))
+
+    def check_invariants(self) -> None:
+        """Raise ProtocolError unless `data` has whole rows that are sorted and in range."""
+        if not _MIN_WORD_COUNT <= self.word_count <= _MAX_WORD_COUNT or len(self.data) % (8 * self.word_count):
+            raise ProtocolError(
+                f"a list of joins cannot have {len(self.data)} bytes in rows of {self.word_count} words"
+            )
+        if not ((self.ids[1:] > self.ids[:-1]).all() and (self.ids[-1:] < 2**63).all()):
+            raise ProtocolError("the ids in a list of joins must ascend, and be below 2**63")
+        step_weights = self.rows[:, _STEP_WEIGHT].view("<f8")
+        if not ((step_weights >= 0) & (step_weights <= MAX_JOINED_WEIGHT)).all():
+            raise ProtocolError(f"Join.step_weight must be from 0 to {MAX_JOINED_WEIGHT:g}")
+        if (names := self._view_names()).any():
+            is_printable = (names >= ord("!")) & (names <= ord("~"))
+            has_gap = (is_printable[:, 1:] > is_printable[:, :-1]).any()
+            if has_gap or names[:, _MAX_NAME_LENGTH:].any() or (is_printable != (names > 0)).any():
+                raise ProtocolError(f"Join.name must be at most {_MAX_NAME_LENGTH} printable ASCII characters")
+
+    def _search_ids(self, join_ids: Array) -> tuple[Array, Array]:
+        """Return the index that each of `join_ids` has or would get, and whether it has it."""
+        indexes = self.ids.searchsorted(join_ids)
+        return indexes, self.ids[np.minimum(indexes, len(self) - 1)] == join_ids if self else np.zeros(
+            len(indexes), bool
+        )
+
+    def _view_names(self) -> Array:
+        return self.rows.view(np.uint8)[:, _ROW.size :]
+
+    def _widen_rows(self, word_count: int) -> Array:
+        if word_count == self.word_count:
+            return self.rows
+        return np.pad(self.rows, ((0, 0), (0, word_count - self.word_count)))
+
+    def _view_items(self, word_count: int) -> Array:
+        """Return the rows as the elements of a flat array, which NumPy copies several times faster."""
+        return self._widen_rows(word_count).reshape(-1).view(f"V{8 * word_count}")
+
+
 @dataclass(slots=True)
 class JoinTotals:
     """Sums over a map of joins. Members are the joins that have not left, and trainers members that saved a step."""
@@ -67,56 +192,54 @@ class JoinTotals:
     step_weight_units: int = 0
     weight_units_by_generation: Counter[int] = field(default_factory=Counter)
 
-    def count_join(self, join: Join, sign: int) -> None:
-        """Add `join` if `sign` is 1, or remove it if `sign` is -1."""
-        self.weight_units_by_generation[join.generation_number] += sign * join.weight_units
-        if not join.has_left:
-            self.member_count += sign
-            self.trainer_count += sign * (join.step_weight > 0)
-            self.step_weight_units += sign * round(join.step_weight * UNITS_PER_WEIGHT)
+    def count_joins(self, joins: JoinMap, sign: int) -> None:
+        """Add `joins` if `sign` is 1, or remove them if `sign` is -1."""
+        if not joins:
+            return
+        rows = joins.rows
+        numbers = rows[:, _VERSIONS] >> 32
+        for number in np.unique(numbers).tolist():
+            low, high = (sum(rows[numbers == number, index].tolist()) for index in (_WEIGHT_LOW, _WEIGHT_HIGH))
+            self.weight_units_by_generation[number] += sign * (low + (high << 64))
+        step_weights = rows[rows[:, _VERSIONS] % 2 == 0, _STEP_WEIGHT].view("<f8")
+        trainer_weights = step_weights[step_weights > 0].tolist()
+        self.member_count += sign * len(step_weights)
+        self.trainer_count += sign * len(trainer_weights)
+        self.step_weight_units += sign * sum(round(each * UNITS_PER_WEIGHT) for each in trainer_weights)
 
     def sum_earlier_weight(self, generation_number: int) -> int:
         return sum(units for number, units in self.weight_units_by_generation.items() if number < generation_number)
 
 
-def encode_joins(joins: dict[int, Join]) -> bytes:
-    return b"".join(starmap(_encode_row, joins.items()))
+def list_weight_units(joins: JoinMap) -> list[tuple[int, int]]:
+    """Return the id and the weight of each join, by ascending id."""
+    return [(key, low + (high << 64)) for key, low, high in joins.rows[:, : _WEIGHT_HIGH + 1].tolist()]
 
 
-def decode_joins(data: Buffer) -> dict[int, Join]:
-    return dict(map(_decode_row, split_rows(data)))
+def select_members(joins: JoinMap) -> JoinMap:
+    return joins.select_rows(joins.rows[:, _VERSIONS] % 2 == 0)
 
 
-def split_rows(data: Buffer) -> list[bytes]:
-    encoded, rows, start = bytes(data), [], 0
-    while start < len(encoded):
-        stop = start + _ROW.size
-        # Byte 7 has `_NAME_FLAG`, and the last byte of `_NAME_HEADER` is the name's length.
-        if stop <= len(encoded) and encoded[start + 7] >= 0x80:
-            stop += _NAME_HEADER.size
-            stop += encoded[stop - 1] if stop <= len(encoded) else 0
-        if stop > len(encoded):
-            raise ProtocolError(f"a list of joins of {len(encoded)} bytes ends inside the row at offset {start}")
-        rows.append(encoded[start:stop])
-        start = stop
-    return rows
+def encode_joins(joins: Mapping[int, Join]) -> bytes:
+    """Return the rows of `joins` and then a byte with their `word_count`, or nothing if there are none."""
+    packed = JoinMap.from_mapping(joins)
+    return packed.data + bytes([packed.word_count]) if packed else b""
+
+
+def decode_joins(data: Buffer) -> JoinMap:
+    if not len(data):
+        return JoinMap()
+    joins = JoinMap(bytes(data[:-1]), data[-1])
+    joins.check_invariants()
+    return joins
 
 
 def _encode_row(join_id: int, join: Join) -> bytes:
-    fields = join.weight_units.to_bytes(16, "little"), join.version, join.generation_number, join.step_weight
-    if not (name := join.name.encode()):
-        return _ROW.pack(join_id, *fields)
-    return _ROW.pack(join_id | _NAME_FLAG, *fields) + _NAME_HEADER.pack(join.name_version, len(name)) + name
+    fields = join.version, join.generation_number, join.step_weight, join.name_version
+    return _ROW.pack(join_id, join.weight_units.to_bytes(16, "little"), *fields) + join.name.encode()
 
 
-@lru_cache(_CACHED_ROW_COUNT)
-def _decode_row(row: bytes) -> tuple[int, Join]:
-    join_id, weight, *rest = _ROW.unpack_from(row)
-    if join_id & _NAME_FLAG:
-        if not _NAME_PATTERN.fullmatch(name := row[_ROW.size + _NAME_HEADER.size :]):
-            raise ProtocolError(f"Join.name must be 1 to 64 printable ASCII characters, got {name!r}")
-        rest += name.decode(), _NAME_HEADER.unpack_from(row, _ROW.size)[0]
-    join = Join(int.from_bytes(weight, "little"), *rest)
-    if not (math.isfinite(join.step_weight) and 0 <= join.step_weight <= MAX_JOINED_WEIGHT):
-        raise ProtocolError(f"Join.step_weight must be from 0 to {MAX_JOINED_WEIGHT:g}, got {join.step_weight}")
-    return join_id & ~_NAME_FLAG, join
+def _mix_words(words: Array) -> Array:
+    words = (words ^ words >> 32) * _MIX_FACTOR
+    mixed: Array = words ^ words >> 29
+    return mixed

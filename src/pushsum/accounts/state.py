@@ -4,6 +4,7 @@ In each stripe, the estimate is the model plus the average of all updates. The m
 trained, and until then the generation's model plus the average of the joined models.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from functools import cached_property
 
@@ -13,7 +14,7 @@ from numpy.typing import DTypeLike
 from pushsum.accounts.account import AccountSet
 from pushsum.accounts.author_log import AuthorLog
 from pushsum.accounts.branches import Progress
-from pushsum.accounts.joins import Join, JoinTotals
+from pushsum.accounts.joins import Join, JoinMap, JoinTotals
 from pushsum.accounts.layout import split_model
 from pushsum.accounts.step_log import StepLog
 from pushsum.accounts.sums import Sum, add_masses, create_zero_mass
@@ -39,7 +40,7 @@ class ReplicaState:
     progress: list[Progress] = field(default_factory=list)
     step_logs: list[StepLog] = field(default_factory=list)
     # Change it only through `merge_joins`.
-    joins: dict[int, Join] = field(default_factory=dict)
+    joins: JoinMap = field(default_factory=JoinMap)
     has_joined: bool = False
     # Whether an account or a branch has labels of `peer_id` that this disk has not issued.
     is_forked: bool = False
@@ -54,17 +55,14 @@ class ReplicaState:
     @cached_property
     def join_totals(self) -> JoinTotals:
         totals = JoinTotals()
-        for join in self.joins.values():
-            totals.count_join(join, 1)
+        totals.count_joins(self.joins, 1)
         return totals
 
-    def merge_joins(self, joins: dict[int, Join]) -> None:
-        totals = self.join_totals
-        for join_id, join in joins.items():
-            if (known := self.joins.get(join_id)) is not None:
-                totals.count_join(known, -1)
-            totals.count_join(join, 1)
-        self.joins |= joins
+    def merge_joins(self, joins: Mapping[int, Join]) -> None:
+        totals, newer = self.join_totals, JoinMap.from_mapping(joins)
+        totals.count_joins(self.joins.select_ids(newer.ids), -1)
+        totals.count_joins(newer, 1)
+        self.joins = self.joins.replace_rows(newer)
 
     def start_generation(self, number: int, schema: TensorSchema, base: Array) -> None:
         """Drop all mass, and keep only the joins."""

@@ -12,6 +12,7 @@ from typing import TypeVar
 
 import xxhash
 
+from pushsum.accounts.joins import list_weight_units
 from pushsum.base.contacts import ContactReport, format_peer_id
 from pushsum.base.weights import to_float
 from pushsum.core.state import ShareState
@@ -75,7 +76,7 @@ def build_join_report(
     earlier_units = replica.join_totals.sum_earlier_weight(replica.generation_number)
     manifests = {accounts.total.manifest for accounts in replica.accounts}
     author_ids = {author_id for manifest in manifests for author_id in manifest.list_author_ids()}
-    joins, joins_digest = _format_joins(tuple(sorted((key, each.weight_units) for key, each in replica.joins.items())))
+    joins, joins_digest = _format_joins(tuple(list_weight_units(replica.joins)))
     return JoinReport(
         peer_id=format_peer_id(replica.peer_id),
         address=address,
@@ -85,7 +86,7 @@ def build_join_report(
         joins=joins,
         has_left=state.has_left,
         stripe_weights=tuple(earlier_units + accounts.total.weight_units for accounts in replica.accounts),
-        unknown_author_ids=tuple(map(format_peer_id, sorted(author_ids - replica.joins.keys()))),
+        unknown_author_ids=tuple(map(format_peer_id, sorted(author_ids.difference(replica.joins)))),
         joins_digest=joins_digest,
         has_upgraded=bool(state.upgrade.directory or state.upgrade.weights),
     )

@@ -169,7 +169,7 @@ class Engine:
     def is_alone(self) -> bool:
         """Whether every other peer that this one knows of has left."""
         state = self._context.state
-        own_join = state.joins.get(state.join_id)
+        own_join = state.joins.get(state.join_id) if state.join_totals.member_count < 2 else None
         if own_join is None or state.join_totals.member_count > (not own_join.has_left):
             return False
         return len(state.joins) > 1 or self._has_no_contacts()
@@ -325,7 +325,7 @@ class Engine:
                 return self._reporter.handle_renewal(connection, message)
             case JoinList():
                 check_joins(connection, joins := decode_joins(message.data))
-                self._joins.merge_joins(joins)
+                self._joins.merge_joins(joins, connection.contact.peer_id)
             case OfferList():
                 for offer, hop_count in message.offers:
                     check_offer(connection, offer)

@@ -7,6 +7,7 @@ may have been restored too, so one suffices only if it is confirmed itself. Othe
 
 from collections.abc import Sequence
 
+from pushsum.accounts.joins import list_weight_units, select_members
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbors
@@ -23,7 +24,8 @@ class Witnesses:
         self._neighbors = neighbors
         self._replicas = replicas
         state = context.state
-        self._known_units = {key: each.weight_units for key, each in state.joins.items() if not each.has_left}
+        # It is emptied once the peer is confirmed, since a large fleet's takes megabytes.
+        self._known_units = dict(list_weight_units(select_members(state.joins)))
         self._required_units = sum(self._known_units.values()) // 2 - self._known_units.pop(state.join_id, 0)
         self._seen_ids: set[int] = set()
         self._confirm_at: float | None = None
@@ -34,6 +36,7 @@ class Witnesses:
 
     def advance(self, *, is_alone: bool) -> None:
         if self.is_confirmed:
+            self._known_units.clear()
             return
         clock, reporting = self._context.clock, self._neighbors.list_reporting()
         witnesses = [each for each in reporting if each.contact.peer_id in self._known_units]

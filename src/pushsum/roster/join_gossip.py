@@ -1,30 +1,38 @@
 """Replicates the map of joins: new ones are flooded in batches, and digests of buckets repair what that misses."""
 
 import math
-from collections.abc import Callable
-from functools import reduce
-from itertools import islice
-from operator import xor
+from collections.abc import Callable, Mapping
 
-import xxhash
+import numpy as np
 
-from pushsum.accounts.joins import Join, decode_joins, encode_joins, split_rows
+from pushsum.accounts.joins import Join, JoinMap, decode_joins, encode_joins
 from pushsum.accounts.records import JoinsMerged
+from pushsum.base.arrays import Array
 from pushsum.base.contacts import Contact
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
 from pushsum.roster.limit_checks import check_joins
 from pushsum.roster.neighbors import Neighbors
-from pushsum.rpc.calls import Call, CallState, Request
+from pushsum.rpc.calls import Call, CallState, Request, RequestState
 from pushsum.wire.messages.handover import Confirmation
 from pushsum.wire.messages.reports import JoinList, JoinsRequest
 from pushsum.wire.messages.shares import CallBody
 
-_BUCKET_COUNT = 64
-_MAX_FLOODED_COUNT = 1024
+# A request has a bucket for about this many joins, and a power of two of them up to the second number.
+_JOINS_PER_BUCKET, _MAX_BUCKET_COUNT = 8, 2048
 _FLOOD_ROUNDS = 0.25
+_MAX_MESSAGE_JOIN_COUNT = 2048
+# A flood reaches this many neighbors, or as many as take the second number of rows in all. Repairs reach the others.
+_MIN_FLOODED_NEIGHBOR_COUNT, _MAX_FLOODED_ROW_COUNT = 12, 2048
 # Digests differ while a flood is under way, so a repair waits until they have differed for this long.
 _REPAIR_ROUNDS = 3
+# It follows the last one after this long if a neighbor has more joins: any more once this peer's map has been unchanged
+# for as long, and otherwise the second number times as many.
+_PROMPT_REPAIR_ROUNDS, _PROMPT_REPAIR_RATIO = 0.5, 1.5
+# The digest of a whole map is its number of joins above a hash of this size.
+_HASH_BIT_COUNT = 40
+# A peer serves this many replies at a time that have more than the second number of joins.
+_MAX_LARGE_REPLY_COUNT, _LARGE_REPLY_JOIN_COUNT = 2, 512
 # The neighbors that get a peer's own join as soon as they are linked.
 _COPY_COUNT = 3
 
@@ -34,13 +42,14 @@ class JoinGossip:
         self._context = context
         self._neighbors = neighbors
         self._is_name_revoked = is_name_revoked
-        self._bucket_digests = [0] * _BUCKET_COUNT
-        self.digest = 0
-        self._unsent: dict[int, Join] = {}
-        self._flood_at = self._repair_at = -math.inf
+        self._bucket_digests = np.zeros(_MAX_BUCKET_COUNT, "<u8")
+        self._flood = _Flood(context, neighbors)
+        self._repair_at = self._repaired_at = self._changed_at = -math.inf
         self._repair: Call[CallBody] | None = None
+        self._large_replies: list[Request[CallBody]] = []
         # By peer id.
         self._copies: dict[int, Call[CallBody]] = {}
+        self.digest = 0
         self.recompute_digest()
 
     @property
@@ -50,26 +59,27 @@ class JoinGossip:
 
     def recompute_digest(self) -> None:
         """Call it after the map has changed other than through `merge_joins`."""
-        self._bucket_digests = [0] * _BUCKET_COUNT
-        self._toggle_digests(encode_joins(self._context.state.joins))
+        self._bucket_digests[:] = 0
+        self._toggle_digests(self._context.state.joins)
+        self._update_digest()
 
-    def merge_joins(self, joins: dict[int, Join], *, should_flood: bool = True) -> None:
-        known = self._context.state.joins
-        newer = {
-            key: merged
-            for key, each in joins.items()
-            if (old := known.get(key)) is not each and (merged := old.merge(each) if old else each) is not old
-        }
-        if not newer:
-            return
-        newer |= self._find_revoked_joins(newer)
-        data = encode_joins(newer)
-        self._toggle_digests(data + encode_joins({key: known[key] for key in newer if key in known}))
-        # Any neighbor can restore the others, so only a join that its own peer has sent is worth a sync.
-        is_first_copy = any(map(self._context.connections.get_by_peer_id, newer))
-        self._context.write(JoinsMerged(data), is_first_copy)
-        if should_flood:
-            self._unsent |= newer
+    def merge_joins(
+        self, joins: Mapping[int, Join], sender_id: int | None = None, *, should_flood: bool = True
+    ) -> None:
+        """Save what is new in `joins`. The neighbor `sender_id` has them, and is left out of their flood."""
+        known, received = self._context.state.joins, JoinMap.from_mapping(joins)
+        if newer := known.find_newer(received):
+            newer = newer.replace_rows(self._find_revoked_joins(newer))
+            self._toggle_digests(known.select_ids(newer.ids))
+            self._toggle_digests(newer)
+            # Any neighbor can restore the others, so only a join that its own peer has sent is worth a sync.
+            is_first_copy = bool(newer.select_ids(each.contact.peer_id for each in self._context.connections))
+            self._context.write(JoinsMerged(encode_joins(newer)), is_first_copy)
+            self._update_digest()
+            if should_flood:
+                self._flood.add_joins(newer)
+        if sender_id is not None:
+            self._flood.record_sender(sender_id, received)
 
     def mark_revoked_joins(self) -> None:
         """Call it after a revocation list has been installed."""
@@ -83,43 +93,46 @@ class JoinGossip:
             if len(joins) == 1 and connection is not None and (name := connection.remote_name):
                 self.merge_joins({key: self._context.state.joins[key].rename(name) for key in joins})
             # A flood may have brought them without a sync.
-            self._context.save_record(JoinsMerged(encode_joins({key: self._context.state.joins[key] for key in joins})))
+            self._context.save_record(JoinsMerged(encode_joins(self._context.state.joins.select_ids(joins.ids))))
         if not body.bucket_digests:
             request.send_reply(Confirmation())
             return
-        if len(body.bucket_digests) != _BUCKET_COUNT:
-            raise ProtocolError(f"expected {_BUCKET_COUNT} bucket_digests, got {len(body.bucket_digests)}")
-        differs = [own != other for own, other in zip(self._bucket_digests, body.bucket_digests, strict=True)]
-        joins = {key: each for key, each in self._context.state.joins.items() if differs[key % _BUCKET_COUNT]}
-        request.send_reply(Confirmation(), [encode_joins(joins)])
+        count, excess_bytes = divmod(len(body.bucket_digests), 8)
+        if excess_bytes or _MAX_BUCKET_COUNT % count:
+            raise ProtocolError(
+                f"bucket_digests must be 2**k <= {_MAX_BUCKET_COUNT} words, got {len(body.bucket_digests)} bytes"
+            )
+        known, differs = (
+            self._context.state.joins,
+            self._fold_digests(count) != np.frombuffer(body.bucket_digests, "<u8"),
+        )
+        is_selected = differs[known.ids % count]
+        self._large_replies = [each for each in self._large_replies if each.state is RequestState.ANSWERED]
+        if is_selected.sum() > _LARGE_REPLY_JOIN_COUNT:
+            if len(self._large_replies) >= _MAX_LARGE_REPLY_COUNT:
+                request.refuse()
+                return
+            self._large_replies.append(request)
+        request.send_reply(Confirmation(), [encode_joins(known.select_rows(is_selected))])
 
     def advance(self) -> None:
-        context, clock, state = self._context, self._context.clock, self._context.state
+        context, state = self._context, self._context.state
         self._advance_repair()
         if state.has_joined and self.copy_count < _COPY_COUNT:
             self._copies = {key: call for key, call in self._copies.items() if call.state is not CallState.FAILED}
             for neighbor in self._neighbors.linked:
                 if len(self._copies) < _COPY_COUNT and neighbor.contact.peer_id not in self._copies:
-                    request = JoinsRequest((), encode_joins({state.join_id: state.joins[state.join_id]}))
+                    request = JoinsRequest(b"", encode_joins({state.join_id: state.joins[state.join_id]}))
                     self._copies[neighbor.contact.peer_id] = context.calls.start_call(neighbor.contact, request)
-        if self._unsent and clock.is_due(self._flood_at):
-            self._flood_at = clock.now + _FLOOD_ROUNDS * clock.period_s
-            message = JoinList(encode_joins(dict(islice(self._unsent.items(), _MAX_FLOODED_COUNT))))
-            self._unsent = {}
-            for neighbor in self._neighbors.linked:
-                if neighbor.report is None or neighbor.report.joins_digest != self.digest:
-                    context.connections.send(neighbor.connection, message)
+        self._flood.advance(self.digest)
 
-    def _find_revoked_joins(self, joins: dict[int, Join]) -> dict[int, Join]:
+    def _find_revoked_joins(self, joins: JoinMap) -> JoinMap:
         """Return the other devices' `joins` whose name is revoked, marked as left, since those can never leave."""
-        return {
-            key: each.mark_left(has_left=True)
-            for key, each in joins.items()
-            if each.name
-            and not each.has_left
-            and key != self._context.state.join_id
-            and self._is_name_revoked(each.name)
-        }
+        names, own_id = set(filter(self._is_name_revoked, joins.list_names())), self._context.state.join_id
+        revoked = (
+            (key, each) for key, each in (joins.items() if names else ()) if each.name in names and key != own_id
+        )
+        return JoinMap.from_mapping({key: each.mark_left(has_left=True) for key, each in revoked if not each.has_left})
 
     def _advance_repair(self) -> None:
         context, clock = self._context, self._context.clock
@@ -128,32 +141,93 @@ class JoinGossip:
                 self._repair = None
                 self._merge_reply(call)
             return
-        reporting = [each for each in self._neighbors.linked if each.report is not None]
-        differing = [each for each in reporting if each.report and each.report.joins_digest != self.digest]
-        is_due = bool(differing) and clock.is_due(self._repair_at, clock.period_s)
-        if is_due:
-            request = JoinsRequest(tuple(self._bucket_digests))
-            self._repair = context.calls.start_call(context.rng.choice(differing).contact, request)
-        if is_due or (reporting and not differing):
+        reports = {each: each.report for each in self._neighbors.linked if each.report is not None}
+        differing = {each: report for each, report in reports.items() if report.joins_digest != self.digest}
+        min_count, pause_s = len(context.state.joins), _PROMPT_REPAIR_ROUNDS * clock.period_s
+        if clock.now < self._changed_at + pause_s:
+            min_count = round(_PROMPT_REPAIR_RATIO * min_count) + _JOINS_PER_BUCKET
+        ahead = {
+            each: report for each, report in differing.items() if report.joins_digest >> _HASH_BIT_COUNT > min_count
+        }
+        is_due = bool(ahead) and clock.is_due(self._repaired_at + pause_s)
+        if is_due := is_due or (bool(differing) and clock.is_due(self._repair_at, clock.period_s)):
+            count = min(_MAX_BUCKET_COUNT, 1 << (len(context.state.joins) // _JOINS_PER_BUCKET).bit_length())
+            candidates = ahead or differing
+            sources = [each for each, report in candidates.items() if not report.profile.is_full] or list(candidates)
+            request, self._repaired_at = JoinsRequest(self._fold_digests(count).tobytes()), clock.now
+            self._repair = context.calls.start_call(context.rng.choice(sources).contact, request)
+        if is_due or (reports and not differing):
             self._repair_at = clock.now + _REPAIR_ROUNDS * clock.period_s
 
     def _merge_reply(self, call: Call[CallBody]) -> None:
+        # The neighbors of a peer that has just started have what it lacks.
+        has_just_started = self._context.uptime_s < _REPAIR_ROUNDS * self._context.clock.period_s
         try:
             for data in call.payloads:
-                # The neighbors of a peer that has just started have what it lacks.
-                has_just_started = self._context.uptime_s < _REPAIR_ROUNDS * self._context.clock.period_s
-                self.merge_joins(self._decode_checked_joins(call.contact, data), should_flood=not has_just_started)
+                self.merge_joins(
+                    self._decode_checked_joins(call.contact, data),
+                    call.contact.peer_id,
+                    should_flood=not has_just_started,
+                )
         except ProtocolError as error:
             self._context.refuse_peer(call.contact, error)
 
-    def _decode_checked_joins(self, sender: Contact, data: bytes) -> dict[int, Join]:
+    def _decode_checked_joins(self, sender: Contact, data: bytes) -> JoinMap:
         joins = decode_joins(data)
         if (connection := self._context.connections.get_by_contact(sender)) is not None:
             check_joins(connection, joins)
         return joins
 
-    def _toggle_digests(self, data: bytes) -> None:
-        """Add or remove the encoded joins in `data`. Each row starts with the lowest byte of its id."""
-        for row in split_rows(data):
-            self._bucket_digests[row[0] % _BUCKET_COUNT] ^= xxhash.xxh3_64_intdigest(row)
-        self.digest = reduce(xor, self._bucket_digests)
+    def _fold_digests(self, bucket_count: int) -> Array:
+        digests: Array = np.bitwise_xor.reduce(self._bucket_digests.reshape(-1, bucket_count))
+        return digests
+
+    def _update_digest(self) -> None:
+        self._changed_at = self._context.clock.now
+        count = min(len(self._context.state.joins), 2 ** (64 - _HASH_BIT_COUNT) - 1)
+        self.digest = count << _HASH_BIT_COUNT | int(self._fold_digests(1)[0]) % 2**_HASH_BIT_COUNT
+
+    def _toggle_digests(self, joins: JoinMap) -> None:
+        """Add `joins` to the digests, or remove them."""
+        np.bitwise_xor.at(self._bucket_digests, joins.ids % _MAX_BUCKET_COUNT, joins.compute_digests())
+
+
+class _Flood:
+    """Passes new joins on to the neighbors that have not sent them meanwhile."""
+
+    def __init__(self, context: Context, neighbors: Neighbors) -> None:
+        self._context = context
+        self._neighbors = neighbors
+        self._unsent = JoinMap()
+        # By peer id, the digests of the rows that it has sent since the last flood.
+        self._received: dict[int, list[Array]] = {}
+        self._flood_at = -math.inf
+
+    def add_joins(self, joins: JoinMap) -> None:
+        self._unsent = self._unsent.replace_rows(joins)
+
+    def record_sender(self, peer_id: int, joins: JoinMap) -> None:
+        if self._unsent:
+            self._received.setdefault(peer_id, []).append(joins.compute_digests())
+
+    def advance(self, own_digest: int) -> None:
+        clock, unsent, neighbors = self._context.clock, self._unsent, self._neighbors
+        if not unsent or not clock.is_due(self._flood_at):
+            return
+        self._flood_at, digests = clock.now + _FLOOD_ROUNDS * clock.period_s, unsent.compute_digests()
+        receivers = [each for each in neighbors.linked if each.report is None or each.report.joins_digest != own_digest]
+        receivers.sort(key=neighbors.is_partner, reverse=True)
+        for neighbor in receivers[: max(_MIN_FLOODED_NEIGHBOR_COUNT, _MAX_FLOODED_ROW_COUNT // len(unsent))]:
+            received = self._received.get(neighbor.contact.peer_id)
+            joins = unsent.select_rows(_find_absent(digests, np.concatenate(received))) if received else unsent
+            for start in range(0, len(joins), _MAX_MESSAGE_JOIN_COUNT):
+                data = encode_joins(joins.select_rows(slice(start, start + _MAX_MESSAGE_JOIN_COUNT)))
+                self._context.connections.send(neighbor.connection, JoinList(data))
+        self._unsent, self._received = JoinMap(), {}
+
+
+def _find_absent(digests: Array, others: Array) -> Array:
+    """Return whether each of `digests` is absent from `others`."""
+    others = np.sort(np.append(others, np.uint64(0)))
+    is_absent: Array = others[others.searchsorted(digests, "right") - 1] != digests
+    return is_absent

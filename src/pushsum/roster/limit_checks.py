@@ -4,7 +4,7 @@ Only a direct connection authenticates an author, so what a peer forwards under 
 receiver. That includes the entries of a leaver, which its successor uploads.
 """
 
-from pushsum.accounts.joins import Join
+from pushsum.accounts.joins import JoinMap
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Lane
 from pushsum.base.weights import UNITS_PER_WEIGHT
@@ -18,7 +18,7 @@ def check_weight(sender: Connection, weight_units: int, *, has_plain_update: boo
         raise ProtocolError(f"the certificate of device {sender.remote_name!r} {violation}")
 
 
-def check_joins(sender: Connection, joins: dict[int, Join]) -> None:
+def check_joins(sender: Connection, joins: JoinMap) -> None:
     if (join := joins.get(sender.contact.peer_id)) is not None:
         check_weight(sender, max(join.weight_units, round(join.step_weight * UNITS_PER_WEIGHT)))
 

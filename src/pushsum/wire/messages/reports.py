@@ -89,7 +89,7 @@ class JoinList:
 class JoinsRequest:
     """Asks for the joins in each bucket whose digest differs. They are the payload of a `Confirmation`."""
 
-    # Empty to ask for none.
-    bucket_digests: tuple[int, ...]
+    # A u64 for each bucket, of which there are a power of two. Empty to ask for none.
+    bucket_digests: bytes
     # Joins that the receiver syncs before it replies.
     data: bytes = b""
