@@ -3,7 +3,7 @@
 import struct
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
 
@@ -109,12 +109,10 @@ class JoinMap(Mapping[int, Join]):
         """Return the rows that `selection`, a mask or ascending indexes, names."""
         return JoinMap(self._view_items(self.word_count)[selection].tobytes(), self.word_count)
 
-    def select_ids(self, join_ids: Array | Iterable[int]) -> "JoinMap":
-        """Return the joins that have one of `join_ids`."""
-        indexes, is_known = self._search_ids(
-            join_ids if isinstance(join_ids, np.ndarray) else np.fromiter(join_ids, "<u8")
-        )
-        return self.select_rows(np.unique(indexes[is_known]))
+    def select_ids(self, join_ids: Array) -> "JoinMap":
+        """Return the joins that have one of the ascending `join_ids`."""
+        indexes, is_known = self._search_ids(join_ids)
+        return self.select_rows(indexes[is_known])
 
     def find_newer(self, other: "JoinMap") -> "JoinMap":
         """Return the joins that a merge with `other` adds or changes."""

@@ -45,6 +45,8 @@ class Connection:
     addresses: Addresses = field(default_factory=Addresses)
     load: int = 0
     relay_count: int = 0
+    # Whether either end has chosen the other as a partner. Written by `Neighbors`.
+    is_linked: bool = False
     dial_back_bucket: TokenBucket = field(default_factory=TokenBucket)
     # The peers that the other end has named last, with the time. It is connected to them, or nearer to them.
     named_at: BoundedDict[int, float] = field(default_factory=lambda: BoundedDict(_MAX_NAMED_COUNT))
@@ -82,6 +84,11 @@ class Connection:
     def is_full(self) -> bool:
         """Whether the other end should relay only if nobody else can."""
         return not self.is_seed and self.load >= tuning.FULL_LOAD
+
+    @property
+    def is_crowded(self) -> bool:
+        """Whether the other end is a member with so many connections that it should get no optional messages."""
+        return not self.is_seed and self.load % tuning.FULL_LOAD > tuning.CROWDED_CONNECTION_COUNT
 
     @property
     def is_waiting(self) -> bool:

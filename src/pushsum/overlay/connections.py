@@ -8,6 +8,7 @@ import math
 from collections import Counter
 from collections.abc import Hashable, Iterator
 from dataclasses import dataclass, replace
+from itertools import islice
 from typing import Any
 
 from pushsum.base import tuning
@@ -139,6 +140,15 @@ class Connections:
     def list_all(self) -> list[Connection]:
         """Return the established connections, those to dedicated seeds included."""
         return list(self._by_peer_id.values())
+
+    def has_heard_since(self, time: float) -> bool:
+        """Return whether a message has come since `time` on a connection that is open, other than to a seed."""
+        return any(each.heard_at >= time and not each.is_seed for each in self._by_peer_id.values())
+
+    def list_newest(self) -> list[Connection]:
+        """Return the connections to members, or only the newest ones if this peer is crowded."""
+        newest = islice(reversed(self._by_peer_id.values()), tuning.CROWDED_CONNECTION_COUNT)
+        return [each for each in newest if not each.is_seed]
 
     def list_seeds(self) -> list[Connection]:
         return list(self._seeds.values())
@@ -443,8 +453,13 @@ class Connections:
         idle_timeout_s = max(tuning.MIN_IDLE_TIMEOUT_S, tuning.IDLE_TIMEOUT_ROUNDS * clock.period_s)
         cutoff = clock.now - idle_timeout_s * self.requests.overload_factor
         carrier_ids = {carrier_id for ids in self._carrier_ids.values() for carrier_id in ids}
+        is_crowded = len(self) > tuning.CROWDED_CONNECTION_COUNT and not self.is_seed
+        crowded_cutoff = clock.now - max(tuning.MIN_IDLE_TIMEOUT_S / 2, clock.period_s) if is_crowded else cutoff
         for connection in self.list_all():
-            if connection.used_at >= cutoff or connection.is_waiting:
+            is_replaceable = connection.contact.address and not (
+                connection.is_linked or connection.is_relayed or connection.is_seed
+            )
+            if connection.used_at >= (crowded_cutoff if is_replaceable else cutoff) or connection.is_waiting:
                 continue
             if connection.connection_id in carrier_ids:
                 self.ping(connection)

@@ -111,7 +111,8 @@ class Membership(OverlayComponent):
                 self._dial_at = clock.now + max(period_s, rounds * clock.period_s)
             self._shuffle_with(contact.address, contact.peer_id)
         elif self._connections and (not self._is_stable or self._rng.random() < _STABLE_SHUFFLE_PROBABILITY):
-            self._send_shuffle(self._rng.choice(list(self._connections)))
+            connections = [each for each in self._connections if not each.is_crowded] or list(self._connections)
+            self._send_shuffle(self._rng.choice(connections))
         self._save()
 
     def add_partner(self, connection: Connection) -> None:
@@ -286,7 +287,7 @@ class Membership(OverlayComponent):
                     self._view[contact.peer_id] = (contact, age)
         self._indirect = {address: each for address, each in self._indirect.items() if address in self._lost}
         # The former occupant of an address never fails to answer, so nothing else would remove it.
-        occupant_ids = {each.contact.address: each.contact.peer_id for each in self._connections}
+        occupant_ids = {each.contact.address: each.contact.peer_id for each in self._connections.list_newest()}
         self._view = {key: entry for key, entry in self._view.items() if occupant_ids.get(entry[0].address, key) == key}
 
     def _save(self) -> None:

@@ -209,7 +209,8 @@ class Reporter:
         peer_ids, self._probed_ids = [each for each in self._probed_ids if each not in linked_ids], []
         if is_due:
             self._probe_at = clock.now + _PROBE_ROUNDS * clock.period_s
-            other_ids = [each.contact.peer_id for each in context.connections if each.contact.peer_id not in linked_ids]
+            others = (each.contact.peer_id for each in context.connections if not each.is_crowded)
+            other_ids = [each for each in others if each not in linked_ids]
             peer_ids += context.rng.sample(other_ids, min(1, len(other_ids)))
         return list(filter(None, map(context.connections.get_by_peer_id, dict.fromkeys(peer_ids))))
 

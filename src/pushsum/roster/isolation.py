@@ -26,7 +26,7 @@ class Isolation:
     def is_connected(self, *, is_alone: bool) -> bool:
         clock = self._context.clock
         # Dead connections time out one after another, which can take longer than this.
-        has_heard = any(clock.now - each.heard_at <= clock.staleness_limit_s for each in self._context.connections)
+        has_heard = self._context.connections.has_heard_since(clock.now - clock.staleness_limit_s)
         return is_alone or (has_heard and not self.is_searching)
 
     def advance(self, *, is_alone: bool) -> None:

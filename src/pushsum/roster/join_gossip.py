@@ -73,7 +73,9 @@ class JoinGossip:
             self._toggle_digests(known.select_ids(newer.ids))
             self._toggle_digests(newer)
             # Any neighbor can restore the others, so only a join that its own peer has sent is worth a sync.
-            is_first_copy = bool(newer.select_ids(each.contact.peer_id for each in self._context.connections))
+            is_first_copy = (
+                any(map(self._context.connections.get_by_peer_id, newer)) if sender_id is None else sender_id in newer
+            )
             self._context.write(JoinsMerged(encode_joins(newer)), is_first_copy)
             self._update_digest()
             if should_flood:

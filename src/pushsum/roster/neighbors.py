@@ -23,6 +23,8 @@ _MAX_PARTNER_COUNT = 6
 _FULL_LINK_COUNT = 12
 _MAX_CANDIDATE_COUNT = 32
 _MAX_SAMPLE_COUNT = 16
+# The single reports of peers that are not linked are kept for this many, or up to twice that. Each batch scans them.
+_MAX_UNLINKED_COUNT = 32
 # The mean life of a partner. Replacing one costs a handshake.
 _REDRAW_ROUNDS = 30
 # Linked peers report at least every REPORT_ROUNDS. One that is silent for a round longer gets a ping.
@@ -159,11 +161,13 @@ class Neighbors:
                 if is_silent and connections.get(neighbor.connection.connection_id):
                     connections.ping(neighbor.connection)
         self._connect_partners()
-        self.linked = [
-            each
-            for key, each in self._by_peer_id.items()
-            if key in self._partners or (each.report is not None and each.report.is_partner)
-        ]
+        for key, each in self._by_peer_id.items():
+            each.connection.is_linked = key in self._partners or (each.report is not None and each.report.is_partner)
+        self.linked = [each for each in self._by_peer_id.values() if each.connection.is_linked]
+        if len(self._by_peer_id) > len(self.linked) + 2 * _MAX_UNLINKED_COUNT:
+            unlinked_ids = [key for key, each in self._by_peer_id.items() if not each.connection.is_linked]
+            for key in unlinked_ids[:-_MAX_UNLINKED_COUNT]:
+                del self._by_peer_id[key]
 
     def _connect_partners(self) -> None:
         clock, connections = self._context.clock, self._context.connections
@@ -183,8 +187,9 @@ class Neighbors:
         if len(useful_ids) >= _PARTNER_COUNT:
             # A recent partner may be the only link to another side of a partition, or to a new owner.
             surplus_ids = [key for key in self._partners if key not in useful_ids[-_PARTNER_COUNT:]]
-            if surplus_ids and self._has_equal_replica(surplus_ids[0]):
-                del self._partners[surplus_ids[0]]
+            for key in surplus_ids:
+                if (key == surplus_ids[0] or self._is_crowded(key)) and self._has_equal_replica(key):
+                    del self._partners[key]
         self._replace_relayed_partner()
         missing_count = _PARTNER_COUNT - len(useful_ids)
         count = min(missing_count, _MAX_PARTNER_COUNT - len(self._partners))
@@ -197,9 +202,14 @@ class Neighbors:
             contacts = [*self._samples.values(), *self._list_contacts(), *contacts]
         excluded_ids = {context.state.peer_id, *self._partners}
         candidates = list({each.peer_id: each for each in contacts if each.peer_id not in excluded_ids}.values())
+        candidates = [each for each in candidates if not self._is_crowded(each.peer_id)] or candidates
         for contact in context.rng.sample(candidates, min(count, len(candidates))):
             self._samples.pop(contact.peer_id, None)
             self.add_partner(contact)
+
+    def _is_crowded(self, peer_id: int) -> bool:
+        connection = self._context.connections.get_by_peer_id(peer_id)
+        return connection is not None and connection.is_crowded
 
     def _replace_relayed_partner(self) -> None:
         """A peer that cannot punch links to further public peers, which also gives its tunnels a choice of relays."""
