@@ -91,6 +91,7 @@ class Meter:
             "mean_cpu_ms": round(1e3 * total_cpu_s / len(devices)),
             "max_cpu_ms": round(1e3 * max(self.cpu_s.values(), default=0)),
             "max_connections": max(len(each.node.overlay.connections.list_all()) for each in cores),
+            "max_owned_stripes": max(each.node.engine.owned_stripe_count for each in cores),
             "kb_by_type": {key: round(size / 1e3 / len(devices)) for key, size in self.bytes_by_type.most_common(4)},
             **{name: counters[name] for name in COUNTER_NAMES},
             "memory_mb": resource.getrusage(resource.RUSAGE_SELF).ru_maxrss // 1024,

@@ -3,7 +3,10 @@
 import pytest
 
 from pushsum.aggregation import stragglers
-from tests.protocol.support import create_swarm, submit_update, sum_counter
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.batches import MassRequest, MemberRequest
+from pushsum.wire.messages.trees import HolderRequest, SumRequest
+from tests.protocol.support import create_swarm, submit_update, sum_counter, wait_until
 
 
 @pytest.fixture
@@ -59,3 +62,39 @@ def test_a_batch_of_plain_updates_waits_for_a_member_that_is_busy(swarm):
     device.resume()
     assert swarm.run_rounds(1, lambda: are_published(swarm, receipts))
     assert count_dropped(swarm) == sum_counter(swarm, "exposed_uploads") == 0
+
+
+def pause_at_first(swarm, body_type):
+    """Pause the first other peer that is sent a call with `body_type`, and return its device."""
+    paused = []
+
+    def watch_message(sender, receiver, message):
+        if not paused and isinstance(find_body(message), body_type):
+            paused.append(swarm.devices[receiver])
+            paused[0].pause()
+        return message
+
+    swarm.network.intercept = watch_message
+    wait_until(swarm, lambda: paused)
+    return paused[0]
+
+
+@pytest.mark.parametrize("body_type", [MemberRequest, MassRequest, SumRequest, HolderRequest])
+def test_plain_updates_share_one_block_although_a_callee_times_out(monkeypatch, body_type):
+    monkeypatch.setattr(stragglers, "_MIN_MEMBER_COUNT", 1)
+    swarm = create_swarm([f"peer{index}" for index in range(40)], stripe_count=1, marker_count=96)
+    blocks_before = sum_counter(swarm, "blocks_settled")
+    receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
+    device = pause_at_first(swarm, body_type)
+    swarm.run_rounds(1.8)
+    device.resume()
+    wait_until(swarm, lambda: are_published(swarm, receipts))
+    assert sum_counter(swarm, "timeouts") > 0
+    assert sum_counter(swarm, "blocks_settled") == blocks_before + 1
+    assert sum_counter(swarm, "repeated_uploads") == sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_plain_updates_go_on_without_a_callee_that_stays_silent(swarm):
+    receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
+    del receipts[pause_at_first(swarm, MassRequest).name]
+    assert swarm.run_rounds(3, lambda: are_published(swarm, receipts))

@@ -16,7 +16,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from pushsum.accounts.sums import Sum, SumHeader, decode_mass
-from pushsum.aggregation.stragglers import StragglerWatch
+from pushsum.aggregation.stragglers import StragglerWatch, needs_persistent_calls, start_collection_call
 from pushsum.base.contacts import Contact
 from pushsum.codec.masked_sums import REFINEMENT_PRIMES, MaskedSum, plan_format
 from pushsum.errors import ProtocolError
@@ -75,10 +75,13 @@ class BatchTask:
             if not call.is_finished:
                 call.cancel()
 
+    def _start_call(self, contact: Contact, body: CallBody) -> Call[CallBody]:
+        return start_collection_call(self._context, self._collection, contact, body)
+
     def _invite_members(self, members: Sequence[Contact]) -> None:
         self._state = _State.INVITING
         self._attempt_count += 1
-        self._calls = [self._context.calls.start_call(each, MemberRequest(self._collection)) for each in members]
+        self._calls = [self._start_call(each, MemberRequest(self._collection)) for each in members]
 
     def _repeat_batch(self, members: Sequence[Contact]) -> None:
         self.cancel()
@@ -109,7 +112,7 @@ class BatchTask:
             segment_count = min((segment_counts[each] for each in _list_updated_segments(reply)), default=update_count)
             request = MassRequest(self._collection, update_count, masks, segment_count)
             self._members.append((reply.header, request))
-            self._calls.append(context.calls.start_call(contact, request))
+            self._calls.append(self._start_call(contact, request))
 
     def _form_ring(self) -> tuple[list[tuple[Contact, MemberReply]], bytes | None]:
         """Return the members whose uploads can be added, and the format of their masks unless they have none."""
@@ -130,8 +133,9 @@ class BatchTask:
     def _is_connected(self, call: Call[CallBody]) -> bool:
         """A member may stop while the batch waits for another. It would make the attempt fail, after a timeout."""
         context = self._context
-        is_local = call.contact.peer_id == context.state.peer_id
-        return is_local or context.connections.get_by_contact(call.contact) is not None
+        if call.contact.peer_id == context.state.peer_id or needs_persistent_calls(context, self._collection.kind.lane):
+            return True
+        return context.connections.get_by_contact(call.contact) is not None
 
     def _is_permitted(self, call: Call[CallBody]) -> bool:
         """Return whether the member's certificate allows the header in its reply. If not, close its connection."""
@@ -184,6 +188,6 @@ class BatchTask:
         self._context.counters["batches_refined"] += 1
         self._state, refinement = _State.REFINING, Refinement(refinement_index, frame_bitmap)
         self._calls = [
-            self._context.calls.start_call(call.contact, replace(request, refinement=refinement))
+            self._start_call(call.contact, replace(request, refinement=refinement))
             for call, (_, request) in zip(self._calls, self._members, strict=True)
         ]

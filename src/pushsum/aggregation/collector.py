@@ -6,6 +6,7 @@ from dataclasses import dataclass, replace
 
 from pushsum.accounts.sums import Lane, Sum
 from pushsum.aggregation.plan import count_holders, plan_batches, separate_slow_offers, split_evenly
+from pushsum.aggregation.stragglers import start_collection_call
 from pushsum.aggregation.tasks import SumTask, Tasks
 from pushsum.base.contacts import Contact
 from pushsum.roster.context import Context
@@ -219,7 +220,7 @@ class Collector:
         holders = (context.contact, *(rng.choice(portion).aggregator for portion in portions[1:]))
         plans = [HolderRequest(collection, portion, holders, number) for number, portion in enumerate(portions)]
         for holder, plan in zip(holders[1:], plans[1:], strict=True):
-            context.calls.start_call(holder, plan)
+            start_collection_call(context, collection, holder, plan)
         return self._tasks.start_holder(plans[0]), holders
 
 

@@ -3,21 +3,32 @@
 A collection waits for all its peers, and in a large swarm some of them vanish in every round. Waiting for their
 connections to time out would delay every block. A wrong guess costs only a round for the authors below that callee.
 That holds only for steps, whose next block is due anyway. A few late updates would need a block of their own, which
-costs every peer a download and hides them in no batch.
+costs every peer a download and hides them in no batch. So the calls for those are persistent instead: among thousands
+of peers, one is always too busy to answer within a timeout.
 """
 
 from collections.abc import Sequence
 
 from pushsum.accounts.sums import Lane
 from pushsum.aggregation.plan import SPARE_MEMBER_COUNT
+from pushsum.base.contacts import Contact
 from pushsum.roster.context import Context
 from pushsum.rpc.calls import Call
+from pushsum.wire.messages.collections import Collection
 from pushsum.wire.messages.shares import CallBody
 
 # In a smaller swarm, few collections lose a peer.
 _MIN_MEMBER_COUNT = 64
 # In failure timeouts: the wait for the answer to a ping or a dial, and for a punch and then a tunnel.
 _SILENCE_TIMEOUTS, _ROUTE_TIMEOUTS = 0.25, 0.75
+
+
+def needs_persistent_calls(context: Context, lane: Lane) -> bool:
+    return lane in (Lane.UPDATE, Lane.MODEL) and context.state.join_totals.member_count >= _MIN_MEMBER_COUNT
+
+
+def start_collection_call(context: Context, collection: Collection, contact: Contact, body: CallBody) -> Call[CallBody]:
+    return context.calls.start_call(contact, body, is_persistent=needs_persistent_calls(context, collection.kind.lane))
 
 
 class StragglerWatch:

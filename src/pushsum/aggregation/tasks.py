@@ -14,7 +14,7 @@ from typing import Protocol
 from pushsum.accounts.sums import Sum, decode_mass, encode_mass
 from pushsum.aggregation.batch import BatchTask
 from pushsum.aggregation.plan import plan_children
-from pushsum.aggregation.stragglers import StragglerWatch
+from pushsum.aggregation.stragglers import StragglerWatch, start_collection_call
 from pushsum.base.arrays import Bounds
 from pushsum.base.contacts import Contact
 from pushsum.errors import ProtocolError
@@ -82,7 +82,10 @@ class SubtreeTask:
         self._context = context
         self._bounds = context.get_bounds(collection)
         children = plan_children(batches, context.rng)
-        self._calls = [context.calls.start_call(contact, SumRequest(collection, group)) for contact, group in children]
+        self._calls = [
+            start_collection_call(context, collection, contact, SumRequest(collection, group))
+            for contact, group in children
+        ]
         self._child_count, self._stragglers = len(children), StragglerWatch(context, collection.kind.lane)
         self._total = Sum()
         self.result: Sum | None = None
@@ -168,7 +171,7 @@ class HolderTask:
     def _request_half(self, step_index: int) -> Call[CallBody]:
         partner_index = self._plan.holder_index ^ 1 << step_index
         request = HalfRequest(self._plan.collection.collection_id, partner_index, step_index)
-        return self._context.calls.start_call(self._plan.holders[partner_index], request)
+        return start_collection_call(self._context, self._plan.collection, self._plan.holders[partner_index], request)
 
 
 class Tasks:
