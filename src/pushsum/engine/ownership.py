@@ -41,6 +41,8 @@ _IDLE_HEARTBEAT_COUNT = 8
 _TERM_ROUND_COUNT = 16
 # No owner passes the role on sooner, unless it is stopping. Reports of the load are stale until then.
 _MIN_TERM_ROUNDS = 2
+# From this many members, a stripe's offers take so much CPU that an owner passes all stripes but one on at once.
+_MIN_SPREAD_MEMBER_COUNT = 256
 _TRANSFER_ROUNDS = _CONSENT_ROUNDS = 3
 # An owner whose collection of fast authors takes this long may have a slow link, and avoids the role for a while.
 _STALL_ROUNDS, _AVOIDANCE_ROUNDS = 4, 360
@@ -371,6 +373,11 @@ class Ownership:
         # If all stripes balanced the load at once, they would only move it.
         may_balance = round_count >= _TERM_ROUND_COUNT or owned_indexes[-1:] == (self._stripe.index,)
         min_uptime_s = min(_MIN_UPTIME_ROUNDS * clock.period_s, max(context.uptime_s / 2, clock.period_s))
+        if (
+            is_overloaded := situation.member_count >= _MIN_SPREAD_MEMBER_COUNT
+            and self._stripe.index in owned_indexes[1:]
+        ):
+            may_balance, min_uptime_s = True, clock.period_s
         scores: dict[Neighbor, tuple[Capability, bool]] = {}
         for neighbor in self._neighbors.linked:
             if (report := neighbor.report) is None or neighbor.capability is Capability.UNAVAILABLE:
@@ -389,6 +396,8 @@ class Ownership:
             if is_peer or neighbor.capability > situation.capability:
                 scores[neighbor] = neighbor.capability, is_stable
         best = [neighbor for neighbor, score in scores.items() if score == max(scores.values())]
+        if is_overloaded and best:
+            return best[self._stripe.index % len(best)]
         return context.rng.choice(best) if best else None
 
     def _start_transfer(self, contact: Contact) -> None:
