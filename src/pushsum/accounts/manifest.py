@@ -7,8 +7,10 @@ from dataclasses import dataclass
 from functools import cached_property
 from itertools import pairwise, starmap
 from typing import Self
+from weakref import WeakValueDictionary
 
 import numpy as np
+import xxhash
 
 from pushsum.accounts.parts import (
     AUTHOR_ID_LIMIT,
@@ -30,6 +32,9 @@ _ROW = struct.Struct("<QQQ")
 _MAX_LOOP_SIZE_BYTES = 48 * _ROW.size
 # A binary search for one row takes as long as sorting this many.
 _MIN_SEARCH_RATIO = 64
+_MIN_SHARED_SIZE_BYTES = 512 * _ROW.size
+# By the digest of `data`.
+_LARGE_MANIFESTS: WeakValueDictionary[bytes, "Manifest"] = WeakValueDictionary()
 
 
 @dataclass(frozen=True)
@@ -43,6 +48,13 @@ class Manifest:
     data: bytes = b""
     # The entries of which the set has only some units, from `encode_parts`. A complete entry moves to `data`.
     parts: bytes = b""
+
+    def __post_init__(self) -> None:
+        """Share large rows with an equal manifest, as those of all stripes usually are. A snapshot has them once."""
+        if len(self.data) >= _MIN_SHARED_SIZE_BYTES:
+            first = _LARGE_MANIFESTS.setdefault(xxhash.xxh3_128_digest(self.data), self)
+            if first is not self:
+                vars(self).update(data=first.data, _first=first)
 
     @classmethod
     def from_parts(cls, parts: Iterable[Part], data: bytes = b"") -> Self:
