@@ -30,7 +30,8 @@ class _Durations:
         others = [(key, times) for key, times in self._times.items() if key != peer_id and times[1] > cutoff]
         self._times = dict([*others[-1:], (peer_id, (started_at, now))])
         durations = [end - start for start, end in self._times.values()]
-        self.shortest_s = min(durations) if len(durations) >= self._min_count else 0.0
+        # Too few transfers cannot show that the link is slow, but they can confirm it.
+        self.shortest_s = min(durations if len(durations) >= self._min_count else [*durations, self.shortest_s])
 
 
 class Pace:
