@@ -9,6 +9,8 @@ from pushsum.wire.messages.shares import CallBody
 
 # A peer is slow if its driver starts rounds this many periods apart, or its transfers take that long.
 _SLOW_ROUNDS = 2.5
+# One download of this length suffices if most partners answer late too.
+_VERY_SLOW_ROUNDS = 8
 # A peer is throttled if this many rounds in a row have each taken this many periods.
 _LATE_ROUND_COUNT, _LATE_ROUNDS = 6, 1.5
 _MAX_TIMED_UPLOAD_COUNT = 16
@@ -36,7 +38,7 @@ class _Durations:
 
 class Pace:
     def __init__(self, context: Context) -> None:
-        self._clock = context.clock
+        self._clock, self._requests = context.clock, context.connections.requests
         self._round_started_at = context.clock.now
         # The last two intervals between rounds. A single long one was a pause.
         self._round_intervals_s = (math.inf, 0.0)
@@ -67,6 +69,8 @@ class Pace:
 
     def record_download(self, peer_id: int, duration_s: float) -> None:
         self._download_durations.record_transfer(peer_id, self._clock.now - duration_s)
+        if duration_s > _VERY_SLOW_ROUNDS * self._clock.period_s and self._requests.overload_factor > 1:
+            self._download_durations.shortest_s = duration_s
 
     def advance(self) -> None:
         # A fast peer's driver starts a due round before each `advance`, so only a slow peer gets here without one.
