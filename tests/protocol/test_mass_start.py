@@ -3,8 +3,22 @@
 import numpy as np
 import pytest
 
+from pushsum.aggregation import collector
+from pushsum.base import tuning
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, list_owners, sum_counter, wait_until
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.batches import MassRequest
+from pushsum.wire.messages.offers import OfferList
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    list_owners,
+    submit_update,
+    sum_counter,
+    wait_until,
+)
 
 # Each stripe is too large to be inline, so a peer that has it downloads nothing.
 MODEL = {"w": np.random.default_rng(0).standard_normal(2**16, np.float32)}
@@ -66,3 +80,35 @@ def test_no_account_of_a_mass_start_with_different_models_has_an_unrounded_one()
     start_peers(swarm, "a", 24)
     wait_for_convergence(swarm)
     assert not any(each.compute_total().shared_model for each in swarm.devices["a0"].state.replica.accounts)
+
+
+def test_a_crowded_founder_passes_on_its_stripes_and_closes_its_idle_connections():
+    swarm = create_swarm(["founder"], workload=FixedWorkload({"w": np.ones(64)}), stripe_count=3)
+    for index in range(100):
+        add_peer(swarm, f"peer{index}", None, seeds=["founder"])
+    swarm.run_rounds(2)
+    assert "founder" not in list_owners(swarm)
+    swarm.run_rounds(4)
+    statuses = [each.get_status() for each in swarm.list_running()]
+    assert all(each.is_current and each.member_count == 101 for each in statuses)
+    assert max(each.owned_stripe_count for each in statuses) == 1
+    assert max(each.connection_count for each in statuses) <= tuning.CROWDED_CONNECTION_COUNT
+    assert sum_counter(swarm, "accounts_opened") == 3
+
+
+def test_the_authors_of_a_long_collection_do_not_repeat_their_offers(monkeypatch):
+    monkeypatch.setattr(collector, "_LARGE_MEMBER_COUNT", 1)
+    swarm, offered_ids = create_swarm("abcdefghij", stripe_count=1, marker_count=32), []
+    released_at = swarm.scheduler.now + 2.5 * swarm.period_s
+
+    def watch_message(sender, receiver, message):
+        if isinstance(message, OfferList):
+            offered_ids.extend(offer.author.peer_id for offer, hop_count in message.offers if not hop_count)
+        return None if isinstance(find_body(message), MassRequest) and swarm.scheduler.now < released_at else message
+
+    swarm.network.intercept = watch_message
+    for name in swarm.devices:
+        submit_update(swarm, name, 1.0)
+    swarm.run_rounds(2.5)
+    assert len(offered_ids) == len(set(offered_ids)) == 9
+    assert_converges_to(swarm, 2.0)

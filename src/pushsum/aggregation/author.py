@@ -43,7 +43,7 @@ from pushsum.accounts.sums import (
     create_zero_mass,
     merge_heights,
 )
-from pushsum.aggregation.collector import SLOT_HEIGHT_COUNT
+from pushsum.aggregation.collector import SLOT_HEIGHT_COUNT, compute_repeat_interval_s
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Float64Array
 from pushsum.base.weights import to_float
@@ -132,6 +132,8 @@ class Author:
         self._stripe = context.state.stripes[stripe_index]
         # Of the last offer: the heartbeat, the manifest with whether this peer was stopping, and the replica.
         self._offered: tuple[Heartbeat, tuple[Manifest, bool], ref[AccountSet]] | None = None
+        # Or of a later invitation, which shows that the owner has the offer.
+        self._offered_at = context.clock.now
         # The replica against which the rounding remainder was last checked.
         self._checked_accounts: AccountSet | None = None
         self._resumed_ids = self.log.list_entry_ids()
@@ -181,7 +183,14 @@ class Author:
             # A block's heartbeat arrives before the block, which probably has these entries.
             if heartbeat is route.heartbeat or (self._replica.is_catching_up and accounts is offered_accounts()):
                 return None
-        self._offered = route.heartbeat, content, ref(accounts)
+            interval_s = compute_repeat_interval_s(self._context) / (1 if accounts is offered_accounts() else 2)
+            has_same_owner = (heartbeat.account_id, heartbeat.owner) == (
+                route.heartbeat.account_id,
+                route.heartbeat.owner,
+            )
+            if has_same_owner and not offerer.is_stopping and self._context.clock.now < self._offered_at + interval_s:
+                return None
+        self._offered, self._offered_at = (route.heartbeat, content, ref(accounts)), self._context.clock.now
         return self._create_offer(offerer, selection)
 
     def list_offers(self, offerer: Offerer, account_id: int) -> list[EntryOffer]:
@@ -189,6 +198,7 @@ class Author:
         return [self._create_offer(offerer, each) for each in self._list_selections(account_id)]
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
+        self._offered_at = self._context.clock.now
         selection = None if self._context.state.is_forked else self._select_upload(collection)
         if selection is not None and selection.has_unsealed:
             seal_entry(self._context, self._stripe.index)

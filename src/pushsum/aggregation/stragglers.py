@@ -24,7 +24,7 @@ _SILENCE_TIMEOUTS, _ROUTE_TIMEOUTS = 0.25, 0.75
 
 
 def needs_persistent_calls(context: Context, lane: Lane) -> bool:
-    return lane in (Lane.UPDATE, Lane.MODEL) and context.state.join_totals.member_count >= _MIN_MEMBER_COUNT
+    return lane not in (Lane.STEP, Lane.METRIC) and context.state.join_totals.member_count >= _MIN_MEMBER_COUNT
 
 
 def start_collection_call(context: Context, collection: Collection, contact: Contact, body: CallBody) -> Call[CallBody]:

@@ -330,7 +330,9 @@ class Engine:
                 for offer, hop_count in message.offers:
                     check_offer(connection, offer)
                     author = self._context.resolve_contact(offer.author, connection.contact.peer_id)
-                    self._offers.route_offer(replace(offer, author=author), hop_count + 1)
+                    self._offers.route_offer(
+                        offer if author is offer.author else replace(offer, author=author), hop_count + 1
+                    )
                 return not any(self._stripes[offer.stripe_index].ownership.term for offer, _ in message.offers)
             case _:
                 return self._context.calls.handle_message(connection, message)

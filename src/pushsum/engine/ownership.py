@@ -20,6 +20,7 @@ from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.tasks import Tasks
+from pushsum.base import tuning
 from pushsum.base.contacts import Contact
 from pushsum.engine.own_blocks import OwnBlocks
 from pushsum.engine.remainders import RemainderKeeper
@@ -42,7 +43,7 @@ _TERM_ROUND_COUNT = 16
 # No owner passes the role on sooner, unless it is stopping. Reports of the load are stale until then.
 _MIN_TERM_ROUNDS = 2
 # From this many members, a stripe's offers take so much CPU that an owner passes all stripes but one on at once.
-_MIN_SPREAD_MEMBER_COUNT = 256
+_MIN_SPREAD_MEMBER_COUNT = 64
 _TRANSFER_ROUNDS = _CONSENT_ROUNDS = 3
 # An owner whose collection of fast authors takes this long may have a slow link, and avoids the role for a while.
 _STALL_ROUNDS, _AVOIDANCE_ROUNDS = 4, 360
@@ -180,10 +181,11 @@ class Ownership:
         self._tidy_account(term.account_id)
         self.remainders.advance()
         self._send_heartbeat(term.account_id)
-        successor = self._choose_successor(situation, term)
+        successor = (relief := self._choose_relief(situation, term)) or self._choose_successor(situation, term)
         # A slow owner's collections could take longer than their retries.
         is_urgent = successor is not None and situation.capability <= Capability.SLOW < successor.capability
         is_urgent |= situation.capability is Capability.UNAVAILABLE
+        is_urgent |= relief is not None and all(each.is_mostly_pending for each in term.collectors)
         if successor is not None and (is_urgent or not any(each.is_collecting for each in term.collectors)):
             self._start_transfer(successor.contact)
         # A block of an isolated peer would show its own updates to everyone.
@@ -363,6 +365,24 @@ class Ownership:
         self._replica.save_own_block(block, data)
         self.own_blocks.add_block(account_id, head.height, first_index)
 
+    def _choose_relief(self, situation: Situation, term: Term) -> Neighbor | None:
+        """Return a neighbor without a stripe, if this peer is crowded or has another stripe of a large swarm."""
+        context, index = self._context, self._stripe.index
+        is_surplus = situation.member_count >= _MIN_SPREAD_MEMBER_COUNT and index in situation.owned_stripe_indexes[1:]
+        if not (is_surplus or len(context.connections) > tuning.CROWDED_CONNECTION_COUNT):
+            return None
+        if context.clock.now < max(self._transfer_at, term.started_at + context.clock.period_s):
+            return None
+        candidates = [
+            each
+            for each in self._neighbors.linked
+            if each.capability >= max(situation.capability, Capability.BUDGETED)
+            and (profile := each.report and each.report.profile)
+            and not (profile.is_full or profile.owned_stripe_count or profile.has_stalled or each.connection.is_crowded)
+        ]
+        # The stripes choose at the same time.
+        return candidates[index % len(candidates)] if candidates else None
+
     def _choose_successor(self, situation: Situation, term: Term) -> Neighbor | None:
         """Return a random neighbor that should take the role now, if there is one."""
         context, clock = self._context, self._context.clock
@@ -373,11 +393,6 @@ class Ownership:
         # If all stripes balanced the load at once, they would only move it.
         may_balance = round_count >= _TERM_ROUND_COUNT or owned_indexes[-1:] == (self._stripe.index,)
         min_uptime_s = min(_MIN_UPTIME_ROUNDS * clock.period_s, max(context.uptime_s / 2, clock.period_s))
-        if (
-            is_overloaded := situation.member_count >= _MIN_SPREAD_MEMBER_COUNT
-            and self._stripe.index in owned_indexes[1:]
-        ):
-            may_balance, min_uptime_s = True, clock.period_s
         scores: dict[Neighbor, tuple[Capability, bool]] = {}
         for neighbor in self._neighbors.linked:
             if (report := neighbor.report) is None or neighbor.capability is Capability.UNAVAILABLE:
@@ -391,13 +406,12 @@ class Ownership:
             is_due = (may_balance and load_difference > (round_count < _TERM_ROUND_COUNT)) or has_restarted
             is_overdue = round_count >= 2 * _TERM_ROUND_COUNT
             is_peer = neighbor.capability is situation.capability and is_stable and (is_due or is_overdue)
+            is_peer &= not neighbor.connection.is_crowded
             if situation.has_stalled != report.profile.has_stalled:
                 is_peer = situation.has_stalled and neighbor.capability is situation.capability
             if is_peer or neighbor.capability > situation.capability:
                 scores[neighbor] = neighbor.capability, is_stable
         best = [neighbor for neighbor, score in scores.items() if score == max(scores.values())]
-        if is_overloaded and best:
-            return best[self._stripe.index % len(best)]
         return context.rng.choice(best) if best else None
 
     def _start_transfer(self, contact: Contact) -> None:
