@@ -124,3 +124,13 @@ def test_rows_that_all_trainers_start_to_change_are_in_every_later_block(row_cou
     assert table[1:5].mean(axis=1) == pytest.approx(SPARSE_ROW_FRACTION, abs=0.005)
     assert table[5:, :row_count].all()
     assert table[5:].mean(axis=1) == pytest.approx(expected_fraction, abs=0.005)
+
+
+def test_a_block_with_a_part_of_the_divisor_removes_that_part_of_the_load_of_its_rows():
+    layout, mass = LAYOUTS[1], np.ones(STRIPES[1].size)
+    is_sent, row_weights = np.zeros(len(layout.sizes), bool), np.ones(len(layout.sizes))
+    statistics = update_statistics(b"", layout, is_sent, mass, 8.0, row_weights, 2.0)
+    is_sent[0] = True
+    statistics = update_statistics(statistics, layout, is_sent, mass, 8.0, row_weights, 2.0)
+    loads, rates = np.frombuffer(statistics, "<u2").reshape(3, -1)[1:, :2] / 2**14
+    assert loads.tolist() == [3 / 32, 1 / 4] and rates.tolist() == [0.5, 0.5]

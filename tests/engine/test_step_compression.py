@@ -317,3 +317,42 @@ def test_rare_rows_that_all_trainers_start_to_push_do_not_overshoot(step_rows):
         training.swarm.run_rounds(1)
         peak = max(peak, training.nodes[0].engine.get_estimate()[late].reshape(-1, 512).mean(axis=1).max())
     assert 0.9 < peak < 1.5
+
+
+def submit_correction(training, node, part, step_weight=1.0):
+    """Submit a step that takes `part` of the table halfway to 1, and has noise in the first 64 rows."""
+    delta = np.zeros(SCHEMA.size, np.float32)
+    delta[: 64 * 64] = training.rng.normal(size=64 * 64)
+    delta[part] = 0.5 * (1 - node.engine.get_estimate()[part])
+    node.clock.set_time(training.swarm.now)
+    node.step_count += 1
+    node.engine.steps.save_step(delta, node.step_count, step_weight, compress=True)
+    node.run_batch()
+
+
+def test_a_table_that_each_step_changes_stays_dense_while_trainers_publish_in_turn():
+    """Each block has a quarter of the divisor. A row that it sent would stay in the remainders of the other three."""
+    training = Training(4, min_aggregation_count=3)
+    for node in training.nodes:
+        node.engine.steps.announce_training(1.0)
+    for node in training.nodes * 4:
+        submit_correction(training, node, slice(64 * 64, TABLE.stop))
+        training.swarm.run_rounds(1)
+    assert training.nodes[0].engine.get_estimate()[TABLE].mean() > 0.5
+    assert not any(read_remainder(node).any() for node in training.nodes)
+
+
+@pytest.mark.parametrize("step_weights", [(1.0, 0.0), (200.0, 200.0)], ids=["others stop", "own weight grows"])
+def test_a_row_of_one_trainer_does_not_overshoot_when_its_part_of_the_divisor_grows(monkeypatch, step_weights):
+    """Its remainder has the same correction from 10 steps, each of which was 1/201 of its block."""
+    monkeypatch.setattr(rows, "SPARSE_ROW_FRACTION", 0.0)
+    monkeypatch.setattr(rows, "_MIN_OPTIONAL_ROW_FRACTION", 0.001)
+    training, own = Training(2, min_aggregation_count=3, min_cohort_count=1), slice(64 * 64, 256 * 64)
+    peak = 0.0
+    for own_weight, other_weight in [(1.0, 200.0)] * 11 + [step_weights] * 12:
+        if other_weight:
+            submit_correction(training, training.nodes[1], slice(0), other_weight)
+        submit_correction(training, training.nodes[0], own, own_weight)
+        training.wait_until_published()
+        peak = max(peak, training.nodes[0].engine.get_estimate()[own].mean())
+    assert 0.9 < peak < 1.3

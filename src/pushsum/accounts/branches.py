@@ -30,6 +30,7 @@ from pushsum.accounts.sums import Height, Heights, Identifier, WeightUnits
 from pushsum.accounts.value_grid import ValueGrid, round_values
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.constraints import Range
+from pushsum.base.weights import to_float
 from pushsum.compression.projection import Projection, Projector
 from pushsum.compression.rows import update_statistics
 from pushsum.errors import ProtocolError
@@ -198,8 +199,9 @@ class Progress:
         divisor = block.divisor if block.manifest else parent.header.divisor
         statistics = parent.header.row_statistics
         if projector is not None and len(mass):
+            weight = to_float(block.weight_units)
             statistics = update_statistics(
-                statistics, projector.layout, projector.is_selected, mass, divisor, row_weights
+                statistics, projector.layout, projector.is_selected, mass, divisor, row_weights, weight
             )
         manifest = _add_steps(parent.header.manifest, block.manifest)
         header = BranchHeader(head, totals, manifest, divisor, statistics, origin, parent.header.discarded)

@@ -15,8 +15,8 @@ from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part, find_author_parts
 from pushsum.accounts.sums import Heights, add_masses, compact_mass, create_zero_mass, decode_mass, encode_mass
 from pushsum.base.arrays import Array, Bounds
-from pushsum.base.weights import to_float
 from pushsum.compression.projection import Projector
+from pushsum.tensors.arithmetic import round_to_float32
 
 # Later steps are added to the last entry, which is not uploaded while the log is full.
 MAX_STEP_ENTRY_COUNT = 4
@@ -24,6 +24,8 @@ _MAX_OUTCOME_COUNT = 64
 _MAX_DROPPED_COUNT = 2 * MAX_STEP_ENTRY_COUNT
 # After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
 MAX_REMAINDER_AGE_BLOCKS = 64
+# Once the divisor falls, a remainder moves the model at most this many times as far as it would have in its own blocks.
+MAX_REMAINDER_GAIN = 1.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -94,8 +96,10 @@ class StepLog:
     # The last block of this peer that has its own steps and is on no other disk yet, and those steps.
     unreplicated: Heights = field(default_factory=dict)
     unreplicated_indexes: IndexRange | None = None
-    # The sum of the rows of published steps that their blocks did not have, without weights. Empty stands for zeros.
+    # The mass of the rows of published steps that their blocks did not have. Empty stands for zeros.
     remainder: Array = field(default_factory=create_zero_mass)
+    # The largest divisor of those blocks. It is scaled down together with `remainder`.
+    remainder_divisor: float = 0.0
     # The `base_block_count` of the last step.
     last_step_block_count: int = 0
     # How often a branch with an incompatible origin has replaced the stripe's model.
@@ -145,6 +149,13 @@ class StepLog:
         indexes = unite_ranges([log.unreplicated_indexes, *(entry.update_indexes for entry in published)])
         return replace(log, unreplicated=own_head if published else log.unreplicated, unreplicated_indexes=indexes)
 
+    def compute_remainder_factor(self, divisor: float) -> float:
+        """Return the factor of the remainder in an upload for a block with `divisor`.
+
+        In a large cohort, a row that only this trainer changes has the same correction from many steps.
+        """
+        return min(1.0, MAX_REMAINDER_GAIN * divisor / self.remainder_divisor) if self.remainder_divisor else 1.0
+
     def keep_unsent_rows(self, author_id: int, added: Manifest, projector: Projector, bounds: Bounds) -> "StepLog":
         """Return the log after a compressed block with the manifest `added`, before `drop_published`.
 
@@ -159,11 +170,14 @@ class StepLog:
             return self if is_lent else replace(self, remainder=create_zero_mass())
         remainder = np.zeros(bounds[-1], np.float32)
         for entry in entries:
-            remainder += (decode_mass(entry.data, bounds) / to_float(entry.weight_units)).astype(np.float32)
+            remainder += round_to_float32(decode_mass(entry.data, bounds))
         remainder[mask] = 0
+        divisor = projector.projection.divisor
         if len(self.remainder):
-            np.add(remainder, self.remainder, out=remainder, where=is_lent or ~mask)
-        return replace(self, remainder=compact_mass(remainder))
+            factor = self.compute_remainder_factor(divisor)
+            np.add(remainder, self.remainder * np.float32(factor), out=remainder, where=is_lent or ~mask)
+            divisor = max(divisor, factor * self.remainder_divisor)
+        return replace(self, remainder=compact_mass(remainder), remainder_divisor=divisor)
 
     def drop_stale_remainder(self, block_count: int) -> "StepLog":
         is_stale = len(self.remainder) and block_count - self.last_step_block_count > MAX_REMAINDER_AGE_BLOCKS

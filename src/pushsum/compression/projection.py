@@ -34,6 +34,8 @@ class Projection:
     rows: bytes
     # For each segment. 0 marks one that is not compressed. A further one is the step weight of a row count of 1.
     grid_steps: tuple[Annotated[float, Range(0, MAX_GRID_STEP)], ...]
+    # With row counts, the divisor that the owner expects for the block.
+    divisor: Annotated[float, Range(0, MAX_GRID_STEP)] = 0.0
 
     @classmethod
     def from_rows(cls, is_selected: Array, grid_steps: Float64Array) -> "Projection":

@@ -1,8 +1,8 @@
 """The rows of a stripe, and the choice of those that the next block has. It depends only on earlier blocks.
 
 Trainers do not see their remainders, so they repeat the correction of an unsent row. A row's *load* is the weight of
-the steps that have changed it since it was last sent, over their divisors. A load of 1 moves it as far as one whole
-block of all trainers would, so a row is *due* when its load is expected to reach that. Others compete by load and age.
+the steps whose change of it is still in a remainder, over their divisors. A load of 1 moves it as far as one step of
+all trainers would, so a row is *due* when its load is expected to reach that. Others compete by load and age.
 journal/bugs/W284-late-rows-overshoot.md has the measurements.
 """
 
@@ -33,7 +33,7 @@ _LOAD_UNITS = 2**14
 _DUE_LOAD = 0.9 * _LOAD_UNITS
 # A row without a load can still be in the remainder of a trainer that has missed its last block.
 _MIN_LOAD = _LOAD_UNITS / 512
-# A row's rate is the expected load of the next block: that of the last block, or this part of its previous rate.
+# A row's rate is the part of the last block's weight that has changed it, or this part of its previous rate.
 _RATE_DECAY = 0.75
 # A row is sent after this many blocks at the latest. The rows of one block become due over the second half of that.
 _MAX_AGE = 250
@@ -79,10 +79,12 @@ def update_statistics(
     mass: Float64Array,
     divisor: float,
     row_weights: Float64Array | None = None,
+    block_weight: float = math.inf,
 ) -> bytes:
     """Return the statistics after a block adds the rows `is_sent` of `mass / divisor`. They are bit-exact.
 
     They have loads and rates only with `row_weights`, the weight of the block's steps that have changed each row.
+    A block sends only the remainders of its own authors, so it removes `block_weight / divisor` of a sent row's load.
     """
     levels, ages, loads, rates = _decode_statistics(statistics, layout)
     squares = np.zeros((np.count_nonzero(is_sent), ROW_SIZE))
@@ -95,8 +97,10 @@ def update_statistics(
     statistics = np.stack([levels, np.where(is_sent, 0, np.minimum(ages, _MAX_AGE) + 1)]).astype(np.uint8).tobytes()
     if row_weights is None:
         return statistics
-    added_loads = np.ceil(row_weights / divisor * _LOAD_UNITS)
-    table = np.stack([np.where(is_sent, 0, loads + added_loads), np.maximum(added_loads, rates * _RATE_DECAY)])
+    block_weight = min(block_weight, divisor) or divisor
+    added_loads, new_rates = (np.ceil(row_weights / each * _LOAD_UNITS) for each in (divisor, block_weight))
+    loads = np.where(is_sent, loads * (1 - block_weight / divisor), loads + added_loads)
+    table = np.stack([loads, np.maximum(new_rates, rates * _RATE_DECAY)])
     return statistics + table.clip(0, 2**16 - 1).astype("<u2").tobytes()
 
 

@@ -87,7 +87,7 @@ class Steps:
         bounds = state.schema.bounds
         rms = compute_rms(delta, bounds) * step_weight
         peaks = Segments(bounds).compute_peaks(delta).astype(np.float64) * step_weight
-        upload_rms = self._predict_upload_rms(rms, step_weight) if compress else ()
+        upload_rms = self._predict_upload_rms(rms) if compress else ()
         for stripe in self._stripes:
             mass, tensors = (
                 np.multiply(stripe.layout.select(delta), step_weight, dtype=np.float64),
@@ -144,7 +144,7 @@ class Steps:
         version = min(join.version + 2, MAX_JOIN_VERSION - 1)
         self._joins.merge_joins({join_id: replace(join, version=version, step_weight=step_weight)})
 
-    def _predict_upload_rms(self, rms: Float64Array, step_weight: float) -> tuple[float, ...]:
+    def _predict_upload_rms(self, rms: Float64Array) -> tuple[float, ...]:
         """Return `StepEntry.rms` for all tensors of a step with `rms`, or nothing if it cannot be compressed."""
         state, energies = self._context.state, np.zeros(len(rms))
         if self._context.settings.mixing == "pairs" or state.schema.size < MIN_MODEL_SIZE:
@@ -152,7 +152,7 @@ class Steps:
         for stripe, log in zip(state.stripes, state.step_logs, strict=True):
             if len(log.remainder):
                 energies[stripe.tensor_range] += compute_rms(log.remainder, stripe.bounds) ** 2 * np.diff(stripe.bounds)
-        remainder_rms = np.sqrt(energies / np.diff(state.schema.bounds)) * step_weight
+        remainder_rms = np.sqrt(energies / np.diff(state.schema.bounds))
         rms = np.maximum(rms, _SENT_REMAINDER_RATIO * remainder_rms)
         return tuple(rms.tolist()) if rms.max() < MAX_COMPRESSED_RMS else ()
 

@@ -246,7 +246,7 @@ class StepAuthor:
         step_weight = to_float(header.weight_units)
         row_counts = draw_row_counts(projector, mass, step_weight, rng) if projector.has_row_counts else None
         if len(self.log.remainder) and not any(entry.is_lent for entry in entries):
-            mass += np.multiply(self.log.remainder, step_weight, dtype=np.float64)
+            mass += self.log.remainder * np.float64(self.log.compute_remainder_factor(projection.divisor))
         upload = project_upload(projector, mass, np.array(rms), grid_steps, extent, rng)
         if upload is None or row_counts is None:
             return upload

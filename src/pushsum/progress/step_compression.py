@@ -3,6 +3,7 @@
 import math
 import random
 from collections.abc import Sequence
+from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
@@ -44,24 +45,28 @@ def encode_levels(rms: Sequence[float]) -> bytes:
 
 
 def plan_projection(
-    state: ReplicaState, stripe_index: int, levels: Sequence[bytes], max_step_weight: float, *, is_sparse: bool
+    state: ReplicaState, stripe_index: int, levels: Sequence[bytes], max_step_weight: float, divisor: float | None
 ) -> Projection | None:
-    """Return the projection for steps with these `levels`, or None if one of them must be published whole."""
+    """Return the projection for steps with these `levels`, or None if one of them must be published whole.
+
+    It has sparse rows only with `divisor`, which is the expected one of the block.
+    """
     if any(len(each) != len(state.stripes[stripe_index].tensor_sizes) for each in levels):
         return None
     layouts = [get_row_layout(state.schema, each) for each in state.stripes]
     if not (layout := layouts[stripe_index]).is_compressible.any():
         return None
     is_selected = np.ones(len(layout.sizes), bool)
-    if is_sparse:
+    if divisor is not None:
         is_selected = select_rows(layouts, _list_statistics(state), stripe_index)
     table = np.frombuffer(b"".join(levels), np.uint8).reshape(len(levels), -1)
     rms = np.sqrt(np.exp2(table - float(_LEVEL_OFFSET)).mean(axis=0))
     upload_rms = _predict_rms(rms, _compute_row_fractions(layout, is_selected))
     grid_steps = _UPLOAD_STEP_RATIO * _choose_grid_factor(state) * upload_rms * layout.is_compressible
-    if is_sparse:
-        grid_steps = np.append(grid_steps, min(max(max_step_weight, MIN_GRID_STEP), MAX_GRID_STEP))
-    return Projection.from_rows(is_selected, grid_steps)
+    if divisor is None:
+        return Projection.from_rows(is_selected, grid_steps)
+    grid_steps = np.append(grid_steps, min(max(max_step_weight, MIN_GRID_STEP), MAX_GRID_STEP))
+    return replace(Projection.from_rows(is_selected, grid_steps), divisor=min(divisor, MAX_GRID_STEP))
 
 
 def draw_row_counts(

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from pushsum.accounts.branches import BranchHead, StepBlock
+from pushsum.accounts.step_log import MAX_REMAINDER_GAIN
 from pushsum.accounts.sums import Sum, SumHeader, encode_mass
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.plan import separate_slow_offers
@@ -69,7 +70,10 @@ class StepWriter(Collector):
             return
         if not self._replica.progress.branches:
             self._replica.open_branch()
-        self._write_block(self._context.incarnation, total, self._compute_divisor(total.header), projection)
+        # The uploads have remainders that were scaled for the divisor of `projection`.
+        min_divisor = projection.divisor / MAX_REMAINDER_GAIN if projection else 0.0
+        divisor = max(self._compute_divisor(total.header), min_divisor)
+        self._write_block(self._context.incarnation, total, divisor, projection)
 
     def merge_branches(self) -> None:
         if len(self._replica.progress.branches) > 1 and not self._replica.is_catching_up:
@@ -123,15 +127,23 @@ class StepWriter(Collector):
         slow_ids = frozenset(each.author.peer_id for each in offers if each.is_slow)
         has_fast_batch = self._count_fast_trainers() >= self._context.settings.min_aggregation_count
         has_lenders = has_fast_batch and 0 < len(slow_ids) < len(offers)
-        levels, is_sparse = [each.step_levels for each in offers], self._context.settings.step_rows == "sparse"
+        levels = [each.step_levels for each in offers]
+        divisor = self._predict_divisor(offers) if self._context.settings.step_rows == "sparse" else None
         max_weight = max((each.step_weight for each in offers), default=0.0)
-        projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, is_sparse=is_sparse)
+        projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, divisor)
         super()._start_collection(replace(kind, has_lenders=has_lenders, projection=projection), offers, outsiders)
         if has_lenders:
             self._open[-1], self._lent_at = replace(self._open[-1], author_ids=slow_ids), self._context.clock.now
 
     def _count_fast_trainers(self) -> int:
         return sum(not each.is_slow for each in self._list_trainers())
+
+    def _predict_divisor(self, offers: Sequence[EntryOffer]) -> float:
+        context = self._context
+        weights = {each.author.peer_id: each.step_weight for each in (*self._list_trainers(), *offers)}
+        return compute_divisor(
+            sum(weights.values()), len(weights), context.state.join_totals, context.settings.min_cohort_count
+        )
 
     def _compute_divisor(self, header: SumHeader) -> float:
         state, author_ids = self._context.state, set(header.manifest.list_author_ids())
