@@ -73,12 +73,13 @@ def summarize_night(phones):
 @click.option("--max-lateness-s", default=180.0, help="Each job starts uniformly up to this late.")
 @click.option("--budget-bytes", default=50e6, help="The limit for each direction.")
 @click.option("--round-period-s", default=3.0)
-def main(directory, task_name, phone_count, night_count, round_period_s, **options):
+@click.option("--step-rows", type=click.Choice(["all", "sparse"]), default="all")
+def main(directory, task_name, phone_count, night_count, round_period_s, step_rows, **options):
     global task
     task = TASKS[task_name](phone_count, 0, "test")
     with (
         multiprocessing.get_context("fork").Pool(phone_count) as pool,
-        Cluster(directory, round_period_s=round_period_s) as cluster,
+        Cluster(directory, round_period_s=round_period_s, step_rows=step_rows) as cluster,
     ):
         for index in range(SEED_COUNT):
             cluster.start_peer(index, model=task.initial_tensors)

@@ -107,6 +107,7 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
     interval_counts = [authors.count(author) for author in range(peer_count) if author not in swarm.slow_authors]
     # Only the swarm has a sample at round 0.
     halfway, halfway_fedavg = samples[len(fedavg) // 2], fedavg[len(fedavg) // 2 - 1]["perplexity"]
+    totals = run.peer_counters[rounds] - run.peer_counters[0]
     summary = {
         "peer_count": peer_count,
         "median_over_fedavg": round(samples[-1]["median"] / fedavg[-1]["perplexity"], 4),
@@ -116,12 +117,14 @@ def main(task_name, peer_count, rounds, round_period_s, job_count, swarm_setting
         "fast_updates_per_round": round(float(np.median(interval_counts)) / rounds, 3),
         "bytes_per_peer_round": (samples[-1]["bytes_per_peer"] - samples[0]["bytes_per_peer"]) // rounds,
         "disk_bytes_per_peer_round": (samples[-1]["disk_bytes_per_peer"] - samples[0]["disk_bytes_per_peer"]) // rounds,
+        "bytes_per_update": totals["bytes_sent"] // len(authors),
+        "disk_bytes_per_update": totals["disk_bytes_written"] // len(authors),
         "max_bytes_per_run": run.max_peer_counters["bytes_sent"],
         "max_disk_bytes_per_run": run.max_peer_counters["disk_bytes_written"],
         "local_step_count": len(authors) * task.steps_per_update,
         "fedavg_local_step_count": sum(map(len, fedavg_rounds)) * task.steps_per_update,
         "counters": run.counters,
-        "peer_counters": run.peer_counters[rounds] - run.peer_counters[0],
+        "peer_counters": totals,
         "alone": alone_losses and summarize_losses(alone_losses),
     }
     click.echo(json.dumps(summary | {"settled": settled, "swarm": samples, "fedavg": fedavg}))
