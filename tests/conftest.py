@@ -30,7 +30,7 @@ LONG_SIMULATION_MODULES = """
     protocol/test_pending_updates protocol/test_returning_peers protocol/test_rolling_upgrade
     protocol/test_stopped_owner protocol/test_suspend training/test_cohorts training/test_nights
     training/test_partitions training/test_returning_phones training/test_seed_outages training/test_step_privacy
-    training/test_training_speeds"""
+    training/test_planted_words training/test_training_speeds"""
 
 
 def pytest_configure(config):

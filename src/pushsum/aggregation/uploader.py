@@ -12,7 +12,8 @@ from pushsum.accounts.sums import Lane, SumHeader, Term, create_zero_mass
 from pushsum.base.arrays import Float64Array
 from pushsum.codec.exact import decode_fixed_point, encode_exact
 from pushsum.codec.fixed_point import FixedPoint, Segments, convert_to_fixed_point
-from pushsum.codec.masked_sums import MaskedUpload, measure_extent
+from pushsum.codec.low_bits import fill_low_bits
+from pushsum.codec.masked_sums import MaskedUpload, measure_extent, read_grid_exponents
 from pushsum.codec.masking import MaskKeys
 from pushsum.roster.context import Context
 from pushsum.rpc.calls import Request
@@ -48,6 +49,8 @@ class Upload:
     data: bytes = b""
     # Called if it is sent without being hidden.
     record_exposure: Callable[[], None] = lambda: None
+    # The `own_steps` of `fill_low_bits`. Without them, the sum has exactly `mass`.
+    grid_steps: tuple[float, ...] = ()
 
 
 class Uploader:
@@ -110,6 +113,9 @@ class Uploader:
             data = encode_exact(mass.compute_values(Segments(bounds)), bounds)
         else:
             seeds = self._get_keys().derive_seeds(body.masks.batch_id, body.masks.previous_key, body.masks.next_key)
+            if any(upload.grid_steps):
+                exponents = read_grid_exponents(body.masks.batch_format, bounds)
+                mass = fill_low_bits(mass, bounds, upload.grid_steps, exponents, b"".join(seeds))
             masked = MaskedUpload(mass, bounds, body.masks.batch_format, seeds)
             self._sent[queue] = body.masks, masked, context.clock.now + _REFINEMENT_ROUNDS * context.clock.period_s
             data = masked.encode()

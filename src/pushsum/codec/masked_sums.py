@@ -148,6 +148,11 @@ def mask_values(values: Float64Array, bounds: Bounds, batch_format: bytes, seeds
     return MaskedUpload(values, bounds, batch_format, seeds).encode()
 
 
+def read_grid_exponents(batch_format: bytes, bounds: Bounds) -> Array:
+    """Return the exponent of each segment's grid. Raise ProtocolError if `batch_format` is malformed."""
+    return _parse_format(batch_format, Segments(bounds))[0]
+
+
 class MaskedUpload:
     """One member's integers, on the grids of one batch."""
 

@@ -209,8 +209,19 @@ class StepAuthor:
         mass = terms[0].compute_mass()
         upload = Upload(kind, header, mass, True, partial(self._commit_upload, entries), terms, segments, extent)
         return replace(
-            upload, record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries])
+            upload,
+            record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
+            grid_steps=self._list_own_steps(entries, collection.kind.projection),
         )
+
+    def _list_own_steps(self, entries: list[StepEntry], projection: Projection | None) -> tuple[float, ...]:
+        """Return the grid step of each segment, or 0 if all members share its grid or it must not be rounded down."""
+        branch = self._replica.progress.merged
+        reference = branch.values if branch else np.zeros(self._stripe.size, np.int8)
+        is_exact = find_fine_segments(self._context.state, self._stripe.index, reference)
+        if projection is not None:
+            is_exact |= get_row_layout(self._context.state.schema, self._stripe).is_compressible
+        return tuple(np.where(is_exact, 0.0, combine_bounds(entries)[0]).tolist())
 
     def _record_exposure(self, update_indexes: list[int]) -> None:
         """The first stripe that exposes a step counts it."""

@@ -21,7 +21,6 @@ from pushsum.compression.rows import (
     has_unsent_rows,
     select_rows,
 )
-from pushsum.tensors.arithmetic import compute_rms
 
 # The grid step of an upload over the members' RMS, and of a block over its own. Rounding the block keeps its size from
 # growing with the number of trainers.
@@ -33,9 +32,9 @@ _LEVEL_OFFSET = 128
 MAX_COMPRESSED_RMS = 2.0**60
 # A member refuses a grid that is too fine for its step by this factor. The sum of all members then stays exact.
 _MAX_UPLOAD_INTEGER = 2.0**22
-# By whether most rows are unsent. Steps are correlated, so their sum is this much wider than that of random ones.
-_SPREAD_RATIOS = {False: 1.4, True: 1.1}
-_MIN_SPREAD_RATIO = 0.8
+# By whether most rows are unsent. Steps are correlated, and the rows of frequent words have more energy than others,
+# so a sum can be this much wider than that of random steps. A wider one needs a refinement.
+_SPREAD_RATIOS = {False: 1.4, True: 1.6}
 _ROUNDING_VARIANCE = 1 / 6
 
 
@@ -87,15 +86,14 @@ def project_upload(
     """Return the rounded projection of `mass` and its extent, or None if the projection's grid is far too fine.
 
     `grid_steps` and `extent` are those of the step, and stay for the segments that are not compressed. `rms` is that
-    of whole tensors. No spread is below what it predicts, which would show that a member has changed none of the rows.
+    of whole tensors, and gives the spreads. The RMS of a segment would show in which rows a member has its words.
     """
     bounds, is_compressed = projector.mass_bounds, projector.layout.is_compressible
     values = round_to_grid(projector.project_mass(mass), bounds, np.where(is_compressed, 1.0, grid_steps), rng)
     peaks = np.array([np.abs(values[start:stop]).max() for start, stop in pairwise(bounds)]) * is_compressed
     row_fractions = _compute_row_fractions(projector.layout, projector.is_selected)
     units = np.where(is_compressed, projector.grid_steps, np.inf)
-    signals = np.sqrt(np.maximum(compute_rms(values, bounds) ** 2 - _ROUNDING_VARIANCE, 0)) * is_compressed
-    signals = np.maximum(signals, _MIN_SPREAD_RATIO * _predict_rms(rms, row_fractions) / units)
+    signals = _predict_rms(rms, row_fractions) / units
     signals *= np.where(row_fractions < 0.5, _SPREAD_RATIOS[True], _SPREAD_RATIOS[False])
     # Rounding adds less variance to values that are far below the grid's step.
     spreads = np.maximum(np.sqrt(signals**2 + np.minimum(signals, _ROUNDING_VARIANCE)), peaks / MAX_PEAK_RATIO)
