@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from pushsum.accounts.sums import decode_mass
+from pushsum.codec import masked_sums
 from pushsum.codec.masked_sums import MaskedSum
 from pushsum.codec.vectors import decode_vector
 from pushsum.core.share_core import ShareCore
@@ -24,7 +25,7 @@ from tests.protocol.support import FixedWorkload, add_peer, create_swarm
 
 COMMON_WORD_COUNT, PLANTED_WORD_COUNT, PEER_COUNT, ROUND_COUNT = 96, 224, 28, 10
 SLOW_NAME, SUSPENDING_NAME, LEAVING_NAME = "phone25", "phone26", "phone27"
-ROLES = ("owner", "aggregator", "holder", "neighbor", "relay", "successor", "fetcher")
+ROLES = ("owner", "aggregator", "holder", "neighbor", "relay", "successor", "fetcher", "keeper", "refiner")
 
 
 class Recording:
@@ -75,6 +76,10 @@ class Recording:
                 total = MaskedSum(self._stripes[collection.stripe_index].bounds, masks.batch_format)
                 total.add_upload(payloads[0])
                 return "aggregator", [(collection.stripe_index, total.compute_values())]
+            case MassRequest(collection=collection, masks=masks, refinement=refinement):
+                bounds = self._stripes[collection.stripe_index].bounds
+                values = decode_refinement(bounds, masks.batch_format, refinement, payloads[0])
+                return "refiner", [(collection.stripe_index, values)]
             case SumRequest(collection=collection) | HolderRequest(collection=collection):
                 return "holder", [self._decode_mass(collection.stripe_index, data) for data in payloads]
             case HalfRequest(collection_id=key):
@@ -85,6 +90,18 @@ class Recording:
 
     def _decode_mass(self, stripe_index, data):
         return stripe_index, decode_mass(data, self._stripes[stripe_index].bounds)
+
+
+def decode_refinement(bounds, batch_format, refinement, data):
+    """Return values that are 0 wherever the residues in one member's refinement `data` are."""
+    total = MaskedSum(bounds, batch_format)
+    total.compute_values()
+    value_counts = [group.value_count for group in total._groups if group.is_checked]
+    total._selections = masked_sums._select_frames(refinement.frame_bitmap, value_counts)
+    total._refinement_total = np.zeros(sum(map(np.count_nonzero, total._selections)), np.uint16)
+    total.refinement_count = refinement.refinement_index
+    total.add_refinement(data)
+    return total.compute_values()
 
 
 def load_sequences():
