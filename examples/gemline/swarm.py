@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 
 import numpy as np
+import torch
 import xxhash
 
 import pushsum
@@ -88,6 +89,8 @@ class Phone(threading.Thread):
 
 def run_worker(task, settings, commands, results):
     """Host phones as threads, and score their models on request."""
+    # After a fork, this replaces PyTorch's thread pool. Phones that start together would race to do so, and crash.
+    torch.set_num_threads(1)
     phones, stopped_phones, samples, tensors_by_digest = {}, [], [], {}
     while command := commands.get():
         match command:
