@@ -25,3 +25,6 @@
 **Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. An unnoticed snapshot restore behind a partition can fork or overlap an
 account, which loses final updates. An update that is submitted again after a restore applies twice. See
 `test_a_copy_that_is_destroyed_before_it_meets_a_witness_leaves_no_surplus` in `tests/protocol/test_copied_disks.py`.
+
+A search with frequent snapshot restores found two more forms, in 2 of 172 seeds. If a snapshot makes the first updates of an entry final, a disk with the whole entry sends them
+again, since it has only their sum (`tests/protocol/test_label_jumps.py`). And an owner that is restored without any witness drops a final join, which magnifies that author's updates.

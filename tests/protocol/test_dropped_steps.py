@@ -3,7 +3,8 @@
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from tests.protocol.faults import record_messages, set_owner
+from pushsum.testing.simulator.violations import PromiseViolationError
+from tests.protocol.faults import expect_failure, record_messages, set_owner
 from tests.protocol.support import create_swarm, restart_peer, submit_update, wait_until
 
 STALENESS_LIMIT_ROUNDS = 6
@@ -64,3 +65,20 @@ def test_a_later_step_does_not_revive_the_receipt_of_a_dropped_one():
     step_ids.append(submit_update(swarm, "b", 1.0, as_step=True).update_id)
     wait_for_convergence(swarm)
     assert [scale > 0 for scale in list_scales(swarm, step_ids)] == [False, True]
+
+
+@expect_failure("W285: the merged branch does not show which steps its labels stand for", PromiseViolationError)
+def test_a_dropped_step_gets_a_scale_if_its_branch_is_merged_while_its_author_is_off():
+    swarm, step_ids = isolate_owner_with_steps(1)
+    progress = swarm.devices["c"].state.replica.progress
+    block_count = progress[0].block_count + 2 * STALENESS_LIMIT_ROUNDS
+    train_until(swarm, "cd", lambda: progress[0].block_count > block_count)
+    swarm.devices["b"].start()
+    wait_until(swarm, lambda: not any(list_scales(swarm, step_ids)))
+    submit_update(swarm, "b", 1.0, as_step=True)
+    wait_for_convergence(swarm)
+    swarm.devices["b"].stop()
+    swarm.devices["a"].start()
+    wait_for_convergence(swarm)
+    swarm.devices["b"].start()
+    wait_for_convergence(swarm)

@@ -129,3 +129,18 @@ def test_a_copy_with_an_update_that_its_original_has_lost_repeats_no_earlier_upd
     assert (copy.state.receipts.count, device.state.receipts.count) == (3, 2)
     submit_update(swarm, name, 4.0)
     assert_converges_to(swarm, 4.0)
+
+
+@expect_failure("L3: the longer entry has only the sum of its updates", PromiseViolationError)
+def test_a_snapshot_that_publishes_the_first_updates_of_an_entry_does_not_make_them_count_twice():
+    swarm, name = create_swarm_with_update()
+    swarm.network.set_offline(name, True)
+    backups = []
+    for _ in range(3):
+        submit_update(swarm, name, 4.0)
+        backups.append(swarm.take_backup(name))
+    swarm.restore_backup(backups[0], name, keeps_identity=True).start()
+    swarm.network.set_offline(name, False)
+    assert_converges_to(swarm, 3.0)
+    swarm.restore_backup(backups[-1], name, keeps_identity=True).start()
+    assert_converges_to(swarm, 5.0)
