@@ -12,7 +12,7 @@ from pushsum.base.threads import count_usable_cores, map_in_threads
 from pushsum.base.weights import to_float
 from pushsum.core.audit import JoinReport, build_join_report
 from pushsum.core.state import ShareState
-from pushsum.errors import InvalidInputError
+from pushsum.errors import CorruptDataError, InvalidInputError, ProtocolError
 from pushsum.peer.core_factory import read_saved_state
 from pushsum.results import Holdings
 from pushsum.storage.files import LocalDirectory
@@ -53,7 +53,11 @@ def read_holdings(data_directory: DirectoryPath, *other_directories: DirectoryPa
         )
         if state.swarm_id != latest.swarm_id or is_other_model:
             raise InvalidInputError("the data directories belong to different swarms or models")
-    mass, units = compute_total_holdings([StoppedDisk(state.replica, state.upgrade, load) for state, load in results])
+    disks = [StoppedDisk(state.replica, state.upgrade, load) for state, load in results]
+    try:
+        mass, units = compute_total_holdings(disks)
+    except (ProtocolError, ArithmeticError) as error:
+        raise CorruptDataError(f"a data directory has a share that is invalid: {error}") from error
     return Holdings(latest.schema.split(mass), to_float(units), units)
 
 

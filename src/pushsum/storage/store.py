@@ -27,7 +27,7 @@ MARKER_NAME = "peer.marker"
 _TEMPORARY_NAME = "peer.partial"
 BLOB_PREFIX = "peer.blob."
 # What a record raises if it decodes, but does not fit the state.
-_REPLAY_ERRORS = (ProtocolError, LookupError, ValueError, AssertionError, struct.error)
+_REPLAY_ERRORS = (ProtocolError, LookupError, ValueError, ArithmeticError, AssertionError, struct.error)
 
 
 @dataclass(frozen=True, slots=True)
