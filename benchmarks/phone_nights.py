@@ -30,10 +30,10 @@ SLOT_PERIOD_S = 720
 task = None
 
 
-def run_night(directory, phone_index, first_wake_time, end_time, max_lateness_s, job_options):
+def run_night(directory, phone_index, first_wake_time, end_time, max_lateness_s, learning_rate, job_options):
     """Run jobs as a phone's scheduler would, and return the phone's totals."""
     rng, totals, wake_time = np.random.default_rng(), Counter(), first_wake_time
-    model = task.create_model(task.initial_tensors)
+    model, task.learning_rate = task.create_model(task.initial_tensors), learning_rate
 
     def train_round(model, context):
         for _ in task.iterate_steps(model, phone_index, 0.0, rng, {}):
@@ -74,7 +74,8 @@ def summarize_night(phones):
 @click.option("--budget-bytes", default=50e6, help="The limit for each direction.")
 @click.option("--round-period-s", default=3.0)
 @click.option("--step-rows", type=click.Choice(["all", "sparse"]), default="all")
-def main(directory, task_name, phone_count, night_count, round_period_s, step_rows, **options):
+@click.option("--learning-rate-decay", default=1.0, help="The factor from one night of this run to the next.")
+def main(directory, task_name, phone_count, night_count, round_period_s, step_rows, learning_rate_decay, **options):
     global task
     task = TASKS[task_name](phone_count, 0, "test")
     with (
@@ -85,11 +86,12 @@ def main(directory, task_name, phone_count, night_count, round_period_s, step_ro
             cluster.start_peer(index, model=task.initial_tensors)
         for index in range(phone_count):
             issue_credentials(cluster.swarm_directory, f"phone{index}", directory / f"phone{index}.credentials")
-        for _ in range(night_count):
-            print(json.dumps(measure_night(cluster, pool, phone_count, **options)), flush=True)
+        for night_index in range(night_count):
+            learning_rate = task.learning_rate * learning_rate_decay**night_index
+            print(json.dumps(measure_night(cluster, pool, phone_count, learning_rate, **options)), flush=True)
 
 
-def measure_night(cluster, pool, phone_count, slot_count, cohort_count, max_lateness_s, budget_bytes):
+def measure_night(cluster, pool, phone_count, learning_rate, slot_count, cohort_count, max_lateness_s, budget_bytes):
     def compute_perplexity():
         return round(math.exp(task.compute_loss(cluster.get_client(0).wait_for_estimate().tensors)), 1)
 
@@ -108,7 +110,7 @@ def measure_night(cluster, pool, phone_count, slot_count, cohort_count, max_late
         ),
         "budget": pushsum.Budget(duration_s=20 * 3600, network_bytes=limit_bytes, download_bytes=limit_bytes),
     }
-    night = start_time + (slot_count - 0.5) * period_s, max_lateness_s * scale, job_options
+    night = start_time + (slot_count - 0.5) * period_s, max_lateness_s * scale, learning_rate, job_options
     arguments = [(cluster.directory, i, start_time + i % cohort_count * period_s, *night) for i in range(phone_count)]
     summary = summarize_night(pool.starmap(run_night, arguments, chunksize=1))
     return {"perplexity_before_after": [initial_perplexity, compute_perplexity()]} | summary

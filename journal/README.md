@@ -31,6 +31,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Pairs on slow links](pairs-on-slow-links.md) | How does a step count whole in pairs, and why is there no fallback? |
 | | [Rounded blocks](rounded-blocks.md) | What does rounding a block save, and who keeps the remainder? |
 | | [Seeds](seeds.md) | What does a public host without a model do? |
+| | [Sparse rows checked](sparse-rows-checked.md) | Should `step_rows=sparse` be the default, and what do sizes and low bits reveal? |
 | | [Step compression](step-compression.md) | How small can a masked step be? |
 | | [Thread delays](thread-delays.md) | How are races in tests on real peers found? |
 | | [Tight modulus](tight-modulus.md) | How is a masked sum sized, and a wrap repaired? |

@@ -1,7 +1,7 @@
 # Compressing training steps
 
 **Everything here about choosing rows, and every Gemline figure near 1 MB, needs `step_rows=sparse`.** That was the default at first, and is now off, because
-[late rows overshoot](bugs/W284-late-rows-overshoot.md). The default rotates and rounds all rows.
+[late rows overshoot](bugs/W284-late-rows-overshoot.md). The default rotates and rounds all rows. [A later check](sparse-rows-checked.md) has newer figures, and changed the remainder and the extents.
 
 ## Problem
 

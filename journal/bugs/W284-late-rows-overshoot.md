@@ -1,4 +1,6 @@
-# W284: sparse rows overshoot when a rare word starts to trend (fixed)
+# W284: sparse rows overshoot when a rare word starts to trend (partly fixed)
+
+**Open:** rows still overshoot when phones take turns in short jobs. [A later check](../sparse-rows-checked.md) has that, and two further causes, which are fixed.
 
 **Found by.** A language model's independent check on real processes. Gemline's text, whose frequencies never change, does not show it.
 

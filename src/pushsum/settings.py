@@ -72,8 +72,9 @@ class SwarmSettings:
     min_cohort_count: int = _declare(
         16, "Fewer trainers than this, and than the swarm has, move the model only by their part of that many steps."
     )
-    # "sparse" cuts a Gemline update to about a quarter. It is off because it delays rare rows, and a trainer can lose
-    # those that it keeps. Choose it for a large embedding table; see journal/bugs/W284-late-rows-overshoot.md.
+    # "sparse" cuts a Gemline update to a quarter. It is off because rows overshoot if phones take turns in short jobs,
+    # and it reveals more of who typed a word. Choose it for a large embedding table if jobs have 10 steps or more; see
+    # journal/sparse-rows-checked.md.
     step_rows: str = _declare(
         "all", "Whether a block of compressed steps has all rows of an embedding table, or 12%.", ("all", "sparse")
     )

@@ -356,3 +356,24 @@ def test_a_row_of_one_trainer_does_not_overshoot_when_its_part_of_the_divisor_gr
         training.wait_until_published()
         peak = max(peak, training.nodes[0].engine.get_estimate()[own].mean())
     assert 0.9 < peak < 1.3
+
+
+@pytest.mark.parametrize(
+    "step_rows", ["all", pytest.param("sparse", marks=pytest.mark.xfail(strict=True, reason="W284"))]
+)
+def test_rows_do_not_overshoot_while_trainers_take_turns_in_short_jobs(step_rows):
+    """Each job has two steps, which take random rows to 1. The other trainers are in no divisor meanwhile."""
+    training, peak = Training(6, step_rows=step_rows, min_aggregation_count=3, min_cohort_count=1), 0.0
+    for node in training.nodes * 6:
+        for _ in range(2):
+            delta = np.zeros(SCHEMA.size, np.float32)
+            is_changed = training.rng.random((ROW_COUNT, 1)) < np.where(np.arange(ROW_COUNT) < 512, 0.3, 0.05)[:, None]
+            delta[TABLE] = (is_changed * (1 - node.engine.get_estimate()[TABLE].reshape(-1, 64))).ravel()
+            node.clock.set_time(training.swarm.now)
+            node.step_count += 1
+            node.engine.steps.save_step(delta, node.step_count, 1.0, compress=True)
+            node.run_batch()
+            training.wait_until_published()
+            peak = max(peak, node.engine.get_estimate()[TABLE].reshape(-1, 64).mean(axis=1).max())
+        node.engine.steps._activity.until = 0
+    assert 0.9 < peak < 1.5

@@ -24,7 +24,7 @@ _ERROR_RATIO = 1.875
 _MIN_AUTHOR_COUNT = 25
 # Rounding leaves an RMS of 0.41 steps, and at most 0.5. A larger remainder is of a larger tensor, or fewer authors.
 _MAX_REMAINDER_STEPS = 0.55
-# Rounding then changes a training step by at most 0.04% of its RMS.
+# Rounding then changes a training step by at most 0.04% of its RMS, or 0.05% with `fill_low_bits`.
 _TRAINING_STEP_RATIO = 2.0**-10
 _MAX_NOISE_STEPS = 2
 # Counters, variances and tiny tensors have values whose error matters although they are far below the RMS.
