@@ -1,11 +1,13 @@
 """A step that its author drops as stale may already be in a block. Its receipt then gets the real scale."""
 
+import numpy as np
 import pytest
 
+from pushsum.accounts.step_log import MAX_STEP_ENTRY_COUNT
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.testing.simulator.violations import PromiseViolationError
 from tests.protocol.faults import expect_failure, record_messages, set_owner
-from tests.protocol.support import create_swarm, restart_peer, submit_update, wait_until
+from tests.protocol.support import FixedWorkload, create_swarm, find_non_owner, restart_peer, submit_update, wait_until
 
 STALENESS_LIMIT_ROUNDS = 6
 
@@ -82,3 +84,28 @@ def test_a_dropped_step_gets_a_scale_if_its_branch_is_merged_while_its_author_is
     wait_for_convergence(swarm)
     swarm.devices["b"].start()
     wait_for_convergence(swarm)
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+@pytest.mark.parametrize("is_saved_on_copy", [False, True])
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_a_step_in_a_full_log_counts_once_after_its_disk_is_copied(mixing, is_saved_on_copy, is_copy_first):
+    """W296. A lone step has the factor 1, and one that shares a divisor with the other disk's has less."""
+    swarm = create_swarm("abcd", workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1, mixing=mixing)
+    name, deltas = find_non_owner(swarm), np.eye(8)
+    swarm.network.set_offline(name, True)
+    for delta in deltas[:MAX_STEP_ENTRY_COUNT]:
+        swarm.submit_update(name, {"w": delta}, as_step=True)
+    swarm.add_host("copy", sorted(swarm.devices.keys() - {name}))
+    swarm.restore_backup(swarm.take_backup(name), "copy")
+    swarm.network.set_offline("copy", True)
+    swarm.devices["copy"].start()
+    author = "copy" if is_saved_on_copy else name
+    update_id = swarm.submit_update(author, {"w": deltas[-1]}, as_step=True).update_id
+    for each in ("copy", name) if is_copy_first else (name, "copy"):
+        swarm.network.set_offline(each, False)
+        swarm.run_rounds(30)
+    factors = swarm.devices[name].get_estimate().tensors["w"]
+    assert factors[:MAX_STEP_ENTRY_COUNT].min() > 0.1 and factors.max() < 1.01
+    is_dropped = is_copy_first and not is_saved_on_copy
+    assert (factors[-1] < 0.01, swarm.devices[author].get_receipt(update_id).scale == 0) == (is_dropped, is_dropped)

@@ -7,6 +7,7 @@ A dropped step may still be in a sum, or in a branch behind a partition, so the 
 """
 
 from dataclasses import dataclass, field, replace
+from itertools import takewhile
 
 import numpy as np
 
@@ -18,7 +19,8 @@ from pushsum.base.arrays import Array, Bounds
 from pushsum.compression.projection import Projector
 from pushsum.tensors.arithmetic import round_to_float32
 
-# Later steps are added to the last entry, which is not uploaded while the log is full.
+# Later steps are added to the last entry, which is not uploaded while the log is full. An entry of an earlier
+# peer id stays as it is, since another copy of the disk may publish it.
 MAX_STEP_ENTRY_COUNT = 4
 _MAX_OUTCOME_COUNT = 64
 _MAX_DROPPED_COUNT = 2 * MAX_STEP_ENTRY_COUNT
@@ -62,6 +64,11 @@ class StepEntry:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""
         parts = [each for each in find_author_parts(manifest.parts, self.author_id) if self.stop <= each.stop]
         return manifest.list_missing_parts(Part(*parts[0][:3])) if parts and parts[0].start < self.stop else []
+
+    def has_published_prefix(self, manifest: Manifest) -> bool:
+        """Return whether this is a sum of steps, of which a copy of the disk has published only the earlier ones."""
+        first_index, last_index = self.update_indexes
+        return first_index < last_index and self.start < manifest.get_stop(self.author_id) < self.stop
 
     def record_publication(self, manifest: Manifest, divisor: float | None) -> "StepEntry":
         """Return the entry with the units that `manifest` has. A block with `divisor` has added the new ones."""
@@ -109,12 +116,11 @@ class StepLog:
 
     def add_entry(self, entry: StepEntry, bounds: Bounds) -> "StepLog":
         entries, entry = self.entries, replace(entry, start=self.issued_label)
-        if len(entries) >= MAX_STEP_ENTRY_COUNT:
+        if len(entries) >= MAX_STEP_ENTRY_COUNT and entries[-1].author_id == entry.author_id:
             *others, last = entries
             mass = add_masses(decode_mass(last.data, bounds), decode_mass(entry.data, bounds))
             entries, indexes = tuple(others), (last.update_indexes[0], entry.update_indexes[1])
-            entry = replace(entry, start=last.start if last.author_id == entry.author_id else entry.start)
-            entry = replace(entry, rms=combine_rms([last, entry]))
+            entry = replace(entry, start=last.start, rms=combine_rms([last, entry]))
             grid_steps, peaks = combine_bounds([last, entry])
             entry = replace(
                 entry, data=encode_mass(mass, bounds), update_indexes=indexes, grid_steps=grid_steps, peaks=peaks
@@ -125,7 +131,8 @@ class StepLog:
 
     def select_upload(self, manifest: Manifest, lent_count: int = 0) -> tuple[list[StepEntry], Part] | None:
         """Return the oldest entries after the first `lent_count`, and the next part of them that `manifest` lacks."""
-        if not (entries := list(self.entries[lent_count : MAX_STEP_ENTRY_COUNT - 1])):
+        candidates = self.entries[lent_count : MAX_STEP_ENTRY_COUNT - 1]
+        if not (entries := list(takewhile(lambda entry: not entry.has_published_prefix(manifest), candidates))):
             return None
         first, author_id = entries[0], entries[0].author_id
         entries = [entry for entry in entries if entry.author_id == author_id]

@@ -283,8 +283,13 @@ class StepAuthor:
         return int(loan is not None and bool(entries) and entries[0].update_indexes == loan.update_indexes)
 
     def _has_unusable_rest(self) -> bool:
-        """Only pairs adds the rest of a step, and only if merged branches agree on the labels of its parts."""
+        """Only pairs adds the rest of a step, and only if merged branches agree on the labels of its parts.
+
+        The rest of a sum of steps cannot be separated from those that a copy of this disk has published.
+        """
         manifest = self._replica.progress.manifest
+        if self.log.entries[0].has_published_prefix(manifest):
+            return True
         rests = Manifest.from_parts(self.log.entries[0].list_rests(manifest))
         return bool(rests) and (self._context.settings.mixing != "pairs" or rests.overlaps(manifest))
 
