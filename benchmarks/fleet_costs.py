@@ -67,7 +67,7 @@ def measure_costs(trainer_count: int) -> dict[str, float]:
 
     return {
         "trainer_count": trainer_count,
-        "joins_bytes": trainer_count * len(encode_joins({1: Join(1)})),
+        "joins_bytes": len(encode_joins({key: Join(1, name=f"phone{index}") for index, key in enumerate(stops)})),
         "branch_manifest_bytes": len(parent.data),
         "block_manifest_bytes": len(block.increments) + len(block.manifest.data),
         "block_cpu_ms": measure_cpu_ms(lambda: progress.apply_block(block, np.ones(1))),

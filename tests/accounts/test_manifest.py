@@ -6,6 +6,7 @@ import struct
 import pytest
 
 from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.parts import Part
 from pushsum.base.constraints import compile_check
 from pushsum.errors import ProtocolError
 from pushsum.serialization import Serializer
@@ -93,3 +94,14 @@ def test_fuzzed_manifests_are_rejected_or_canonical():
 
     samples = [pack_rows((index // 3, 9 * index, 9 * index + 4) for index in range(count)) for count in (4, 60)]
     fuzz_parser(parse_manifest, samples, ProtocolError)
+
+
+def test_a_snapshot_has_equal_large_manifests_once():
+    def create_manifest(stop):
+        return Manifest.from_parts(Part(author_id, 0, stop) for author_id in range(1000))
+
+    manifests, serializer = [create_manifest(stop) for stop in (1, 1, 2, 1, 2)], Serializer(list[Manifest])
+    data = b"".join(serializer.encode(manifests))
+    assert len(data) < 2.1 * len(manifests[0].data)
+    assert (decoded := serializer.decode(data)) == manifests
+    assert len({id(each.data) for each in decoded}) == 2

@@ -3,17 +3,20 @@
 import numpy as np
 import pytest
 
+from pushsum.accounts.joins import Join, encode_joins
 from pushsum.aggregation import collector
 from pushsum.base import tuning
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MassRequest
 from pushsum.wire.messages.offers import OfferList
+from pushsum.wire.messages.reports import JoinList
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
     assert_converges_to,
     create_swarm,
+    get_node,
     list_owners,
     submit_update,
     sum_counter,
@@ -112,3 +115,17 @@ def test_the_authors_of_a_long_collection_do_not_repeat_their_offers(monkeypatch
     swarm.run_rounds(2.5)
     assert len(offered_ids) == len(set(offered_ids)) == 9
     assert_converges_to(swarm, 2.0)
+
+
+def test_many_joins_reach_every_peer_at_a_few_copies_each():
+    swarm, sent_sizes = create_swarm("", workload=FixedWorkload({"w": np.ones(8)}), stripe_count=1), []
+    names = start_peers(swarm, "a", 24)
+    wait_for_convergence(swarm)
+    swarm.network.on_send = lambda _, message, size: sent_sizes.append(size * isinstance(message, JoinList))
+    joins = {key: Join(1, version=1) for key in range(3000)}
+    swarm.devices[names[0]].call(lambda core, _: core.node.engine.merge_joins(joins))
+    swarm.run_rounds(2)
+    assert all(len(each.state.replica.joins) == 24 + 3000 for each in swarm.list_running())
+    link_count = sum(each.is_linked for name in names for each in get_node(swarm, name).overlay.connections) // 2
+    # Without its record of the senders, the flood crosses each link 1.8 times.
+    assert sum(sent_sizes) < 1.55 * link_count * len(encode_joins(joins))

@@ -218,6 +218,10 @@ def select_members(joins: JoinMap) -> JoinMap:
     return joins.select_rows(joins.rows[:, _VERSIONS] % 2 == 0)
 
 
+def select_untrained(joins: JoinMap) -> JoinMap:
+    return joins.select_rows(joins.rows[:, _STEP_WEIGHT].view("<f8") == 0)
+
+
 def encode_joins(joins: Mapping[int, Join]) -> bytes:
     """Return the rows of `joins` and then a byte with their `word_count`, or nothing if there are none."""
     packed = JoinMap.from_mapping(joins)

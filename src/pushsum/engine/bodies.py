@@ -15,7 +15,7 @@ from pushsum.wire.messages.shares import CallBody
 
 # The plan for a holder of 25,000 authors has 2 MB.
 _MAX_HEADER_SIZE_BYTES = 4 << 20
-# A mass takes at most 8 bytes a value and a header for each tensor. The joins of a million peers take 28 MB.
+# A mass takes at most 8 bytes a value and a header for each tensor. The joins of 500,000 peers take 28 MB.
 _MAX_BYTES_PER_VALUE = 9
 _MIN_PAYLOAD_LIMIT_BYTES = 32 << 20
 _SERIALIZER: Serializer[CallBody] = Serializer(CallBody, _MAX_HEADER_SIZE_BYTES)

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from pushsum.accounts.branches import BranchHead, StepBlock
+from pushsum.accounts.joins import list_weight_units, select_untrained
 from pushsum.accounts.step_log import MAX_REMAINDER_GAIN
 from pushsum.accounts.sums import Sum, SumHeader, encode_mass
 from pushsum.aggregation.collector import Collector, OpenCollection
@@ -149,8 +150,8 @@ class StepWriter(Collector):
         state, author_ids = self._context.state, set(header.manifest.list_author_ids())
         others = [each for each in self._list_trainers() if each.author.peer_id not in author_ids]
         active_ids, block_weight = author_ids | {each.author.peer_id for each in others}, to_float(header.weight_units)
-        new_ids = {each for each in active_ids if each in state.joins and not state.joins[each].step_weight}
-        joined_weight = to_float(sum(state.joins[each].weight_units for each in author_ids if each in state.joins))
+        new_ids = active_ids.intersection(select_untrained(state.joins))
+        joined_weight = to_float(sum(units for key, units in list_weight_units(state.joins) if key in author_ids))
         weight = block_weight + sum(
             correct_announcement(each.step_weight, block_weight, joined_weight, len(author_ids))
             if each.author.peer_id in new_ids and not each.manifest
