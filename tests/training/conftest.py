@@ -1,11 +1,19 @@
 import contextlib
 import itertools
+import sys
 from functools import partial
 
 import pytest
 
 import pushsum
 from tests.training.fleet import Fleet
+
+
+@pytest.fixture(autouse=True)
+def seed_torch():
+    """A module's initial weights would otherwise depend on the tests that ran before it in this process."""
+    if torch := sys.modules.get("torch"):
+        torch.manual_seed(0)
 
 
 @pytest.fixture
