@@ -7,6 +7,6 @@
 **Cause.** A full log adds a new step to its last entry, and the sum gets the new label. The other disk still had that entry under its old one.
 
 **Fix.** A copy adds nothing to an entry of its earlier id, and so has one more entry. The original drops a sum if a branch has only a first part of its labels. The
-later steps in that sum cannot be separated, and their receipts get the scale 0. A `Trainer` never fills the log.
+later steps in that sum cannot be separated, and their receipts get the scale 0. The earlier ones keep their expected scale. A `Trainer` never fills the log.
 
 **Test.** `test_a_step_in_a_full_log_counts_once_after_its_disk_is_copied`. Without the fix, 6 of its 8 cases fail.

@@ -94,8 +94,7 @@ def test_a_step_in_a_full_log_counts_once_after_its_disk_is_copied(mixing, is_sa
     swarm = create_swarm("abcd", workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1, mixing=mixing)
     name, deltas = find_non_owner(swarm), np.eye(8)
     swarm.network.set_offline(name, True)
-    for delta in deltas[:MAX_STEP_ENTRY_COUNT]:
-        swarm.submit_update(name, {"w": delta}, as_step=True)
+    receipts = [swarm.submit_update(name, {"w": delta}, as_step=True) for delta in deltas[:MAX_STEP_ENTRY_COUNT]]
     swarm.add_host("copy", sorted(swarm.devices.keys() - {name}))
     swarm.restore_backup(swarm.take_backup(name), "copy")
     swarm.network.set_offline("copy", True)
@@ -107,5 +106,6 @@ def test_a_step_in_a_full_log_counts_once_after_its_disk_is_copied(mixing, is_sa
         swarm.run_rounds(30)
     factors = swarm.devices[name].get_estimate().tensors["w"]
     assert factors[:MAX_STEP_ENTRY_COUNT].min() > 0.1 and factors.max() < 1.01
+    assert all(swarm.devices[name].get_receipt(each.update_id).scale for each in receipts)
     is_dropped = is_copy_first and not is_saved_on_copy
     assert (factors[-1] < 0.01, swarm.devices[author].get_receipt(update_id).scale == 0) == (is_dropped, is_dropped)

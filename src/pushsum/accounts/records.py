@@ -302,7 +302,7 @@ def _apply_step_record(
         case StepsCombined(_, entry_id):
             state.step_logs[index] = log.mark_combined(entry_id.author_id, entry_id.start, entry_id.stop)
         case StepDropped():
-            state.step_logs[index] = log.drop_oldest()
+            state.step_logs[index] = log.drop_oldest(progress.manifest)
         case StepLent():
             state.step_logs[index] = log.lend_oldest()
         case StepBlockReplicated():

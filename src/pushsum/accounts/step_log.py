@@ -59,6 +59,8 @@ class StepEntry:
     has_other_origin: bool = False
     # The greatest stop of an upload that has had it together with later entries, or 0.
     upload_stop: Label = 0
+    # Once it is dropped, the stop of those of its steps that a copy of the disk has published, or 0.
+    prefix_stop: Label = 0
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""
@@ -206,7 +208,7 @@ class StepLog:
         )
         return replace(self, entries=tuple(entries))
 
-    def drop_oldest(self) -> "StepLog":
+    def drop_oldest(self, manifest: Manifest) -> "StepLog":
         """Also drop the entries that have shared an upload with it.
 
         A new upload of those would have the labels of the old one, and a branch would not show which of the two it has.
@@ -215,7 +217,9 @@ class StepLog:
         for entry in self.entries[1:]:
             if entry.author_id == first.author_id and any(entry.stop <= each.upload_stop for each in dropped):
                 dropped.append(entry)
-        labels = (replace(each, data=b"", grid_steps=(), peaks=(), rms=()) for each in dropped)
+        labels = [replace(each, data=b"", grid_steps=(), peaks=(), rms=()) for each in dropped]
+        if first.has_published_prefix(manifest):
+            labels[0] = replace(labels[0], prefix_stop=manifest.get_stop(first.author_id))
         return replace(self._drop_entries(dropped), dropped=(*self.dropped, *labels)[-_MAX_DROPPED_COUNT:])
 
     def revise_dropped(self, added: Manifest, manifest: Manifest, divisor: float) -> "StepLog":

@@ -312,6 +312,9 @@ class ShareNode:
             if receipt is not None and self.engine.steps.is_step_pending(receipt.update_index):
                 break
             scale = self.engine.steps.get_step_scale(receipt.update_index, step_weight) if receipt else None
+            label = receipt and self.state.receipts.find_step_label(receipt.update_index)
+            if label and self.engine.steps.is_published_by_copy(*label):
+                scale = None
             self.writer.write_record(StepSettled(update_id, scale))
             if receipt is not None:
                 self.engine.steps.record_outcome(receipt.update_index, is_published=scale != 0)

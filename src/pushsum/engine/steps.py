@@ -122,6 +122,11 @@ class Steps:
         factors = [log.find_factor(update_index) for log in self._context.state.step_logs]
         return None if None in factors else self._compute_scale(step_weight, [each or 0.0 for each in factors])
 
+    def is_published_by_copy(self, author_id: int, stop: int) -> bool:
+        """Return whether the step with that label counts, although this disk has dropped the sum that had it."""
+        entries = (entry for log in self._context.state.step_logs for entry in log.dropped)
+        return any(each.author_id == author_id and each.start < stop <= each.prefix_stop for each in entries)
+
     def take_revised_steps(self) -> dict[int, float]:
         """Return by update index the weight of each dropped step that a branch has shown since the last call."""
         previous, self._seen_dropped = self._seen_dropped, [log.dropped for log in self._context.state.step_logs]
