@@ -210,3 +210,11 @@ def test_an_entry_that_a_proxy_holds_does_not_block_later_ones(swarm, monkeypatc
         swarm.run_rounds(25)
         assert swarm.devices["a"].get_estimate().tensors["w"][0] == pytest.approx(3.0, rel=1e-3)
     assert_converges_to(swarm, 4.0)
+
+
+@pytest.mark.parametrize("mixing", ["groups", "pairs"])
+def test_the_first_read_of_a_lone_peer_has_its_update(mixing):
+    swarm = create_swarm("a", mixing=mixing)
+    for expected_value in (2.0, 3.0):
+        submit_update(swarm, "a", 1.0)
+        assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(expected_value, rel=1e-3)

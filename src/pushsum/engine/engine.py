@@ -63,6 +63,9 @@ from pushsum.wire.messages.reports import JoinList, JoinsRequest, NeighborReport
 from pushsum.wire.messages.shares import CallBody, ShareMessage
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 
+# A lone peer's epoch needs no message, and ends in two further passes. A read then has its updates in both mixings.
+_MAX_LONE_PASS_COUNT = 8
+
 
 class Engine:
     def __init__(
@@ -377,6 +380,9 @@ class Engine:
         self._advance_round(situation)
         while calls.take_has_local_progress():
             self._advance_round(situation)
+        for _ in range(_MAX_LONE_PASS_COUNT if is_alone else 0):
+            if self._mixer is not None and self._mixer.is_leading:
+                self._advance_round(situation)
         is_alone = self.is_alone
         for stripe in self._stripes:
             stripe.ownership.own_blocks.advance(is_alone=is_alone)

@@ -161,6 +161,10 @@ class Mixer:
         self._stripes = [_StripeMixer(context, neighbors, each, has_budget) for each in stripes]
 
     @property
+    def is_leading(self) -> bool:
+        return bool(self._epochs.list_running())
+
+    @property
     def has_slow_link(self) -> bool:
         return self._exchanges.speed.is_slow
 
