@@ -71,7 +71,7 @@ def test_a_wait_returns_the_whole_update_although_a_stopped_owner_has_settled_it
     if has_returned:
         swarm.devices[owner].start() if fault == "stop" else swarm.network.heal()
     assert is_published(device, receipt)
-    assert_converges_to(swarm, 2.0, list(swarm.devices.keys() - ({owner} if not has_returned else set())))
+    assert_converges_to(swarm, 2.0, [each for each in swarm.devices if has_returned or each != owner])
 
 
 def test_a_published_update_stays_when_its_author_returns_to_only_a_new_peer():
