@@ -100,6 +100,7 @@ The last was not built. It would save up to 5% of an update, and gives the aggre
 |---|---|---|
 | None | 5, 6.5; 4, 5.5; 4, 7 | 143.6, 116.7, 104.0 |
 | `--step-rows sparse` | 25, 42; 24, 39.5; 31, 38 | 95.1, 97.4, 101.7 |
+| The same, and `--learning-rate-decay 0.3` | 22, 41; 30, 41; 25, 38.5 | 97.3, 88.9, 89.8 |
 | `--budget-bytes 250e6` | 22, 28; 25, 33; 36, 41 | 99.1, 94.2, 98.6 |
 
-The perplexity rises after as many updates with all rows too, so `sparse` is not the cause.
+The perplexity rises after as many updates with all rows too, so `sparse` is not the cause. A falling learning rate removes most of the rise, which suggests overfitting.
