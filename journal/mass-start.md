@@ -74,3 +74,10 @@ get blocks only from or through them, which I estimate at 0.9 each. A ratio of 2
 
 The new repairs changed the random draws of the test of an idle owner on a slow link, which then failed. It had failed for 7 of 12 other seeds before. A slow peer forgot that it was slow when its
 previous download was over 16 rounds old, and never noticed it if all downloads came from one partner. With both fixed, 24 of 24 runs pass.
+
+## Not done
+
+Simulations of 10,000 and 20,000 peers were stopped in their second round, after 20 and 39 minutes of one core. Two thirds of the larger one's time was the flood of joins, which is quadratic in one process.
+
+At 5,000 peers, the busiest sent 9 MB in the round of the largest block of joins. The limit on simultaneous downloads counts only a block's mass, and such a block is all manifest,
+at 24 bytes an author. I infer that this is the cause, but have not traced it.
