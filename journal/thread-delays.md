@@ -44,9 +44,48 @@ These failed once each with delays of up to 1.8 s, which is near the failure tim
 | Test | Symptom |
 |---|---|
 | The benchmark's throughput phase | An update counted 0.301 times, with a limit of 0.28. A second owner would explain it; not traced. |
-| A dormant peer's metrics after `leave` | The value never appeared; not traced. |
+| A dormant peer's metrics after `leave` | The value never appeared: cause 13 below. |
 | Trainers with different budgets | The estimate missed the receipts' sum. That was before the fix of cause 3, and it passed 5 runs with delays of up to 0.7 s after it. |
 | Three trainers with different data | It exceeded a timeout: it makes thousands of calls, and each may be delayed. |
+
+## The second search
+
+CI then failed in a NAT test, after three local passes. We repeated the 1,175 tests that use sockets, threads or processes,
+which an audit hook identified, on all three sets of versions, at a load average of 25 to 110 on 32 cores.
+
+A probe that slept and synced 20 times a second for 80 minutes, a whole CI run included, was at most 0.04 s late, and its longest
+sync took 0.24 s. So long pauses are rare, and a rare failure more probably comes from the protocol's own random choices.
+
+| Delays | Test runs | Intermittent failures |
+|---|---|---|
+| None. Each of 515 tests with several peers or processes ran at least 14 times. | 17,089 | None |
+| From 0.3, 0.25 s to 0.03, 2.5 s | 7,135 | 13: causes 12 to 15, and the three that remain |
+
+One CI run has about 2,700 such test runs, so the first row is worth about six, and only bounds the failure rate of a CI run
+below about 40%. Delays are the sharper tool: the NAT failure appeared in 0 of 249 swarms without them, and in 10 of 161 with them.
+
+| | Symptom | Cause | Fix |
+|---|---|---|---|
+| 11 | A symmetric peer never had a relayed connection | In the product: [a missed punch blocked its pair](nat-transport.md#a-missed-punch-blocked-its-pair-for-120-s). | 0 of 136 swarms after the fix. The test also has two peers on one LAN, and a new one kills the only relay. |
+| 12 | A callback had saved 5 steps, not 3 | A trainer saves early after half of the staleness limit, which was 1 s. | All trainer tests and doc examples have a long limit. |
+| 13 | A dormant peer's metric never appeared, in 4 of 40 runs | A window waits 6 rounds for late values, which was 0.3 s. | Rounds of 0.3 s: 0 of 40. |
+| 14 | The benchmark's rates were zero or absent, in 5 of 30 runs | Its phases lasted 0.4 s. | 40 rounds: 0 of 20. |
+| 15 | The checker's test found no final receipt, once, in a run that its module shares | The disk was destroyed before a round had finished. | The test forges that receipt. |
+
+Three failures remain, each seen once. With pauses of 1.8 s or more, a trainer logged that its seed was silent, and the
+benchmark's first peer divided an update by its own weight only. The latter looks like a partition that the checker does not
+know of; we did not confirm that. A test with thousands of calls timed out when 30% of its waits were delayed.
+
+Reading and instrumenting found sources of chance that had not failed yet:
+
+- The message fuzzer was seeded, but its mask keys were not, and a mutation keeps masks from canceling. They are seeded now.
+- Tests that create torch modules depended on the tests before them. A fixture seeds torch.
+- Hypothesis has a health check that measures time, and one test failed if a download did.
+- We compared the times of the first 25,000 events of 680 simulated tests in two processes. Two differed, because they read
+  estimates in the order of a set.
+
+Not fixed: a stopped peer's port can pass to a peer of a concurrent test, which then records a refusal of another swarm.
+Two tests assert that there is none. We never saw it.
 
 ## CI
 
