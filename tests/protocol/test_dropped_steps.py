@@ -6,8 +6,16 @@ import pytest
 from pushsum.accounts.step_log import MAX_STEP_ENTRY_COUNT
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.testing.simulator.violations import PromiseViolationError
-from tests.protocol.faults import expect_failure, record_messages, set_owner
-from tests.protocol.support import FixedWorkload, create_swarm, find_non_owner, restart_peer, submit_update, wait_until
+from tests.protocol.faults import expect_failure, is_published, record_messages, set_owner
+from tests.protocol.support import (
+    FixedWorkload,
+    create_swarm,
+    find_non_owner,
+    list_owners,
+    restart_peer,
+    submit_update,
+    wait_until,
+)
 
 STALENESS_LIMIT_ROUNDS = 6
 
@@ -109,3 +117,31 @@ def test_a_step_in_a_full_log_counts_once_after_its_disk_is_copied(mixing, is_sa
     assert all(swarm.devices[name].get_receipt(each.update_id).scale for each in receipts)
     is_dropped = is_copy_first and not is_saved_on_copy
     assert (factors[-1] < 0.01, swarm.devices[author].get_receipt(update_id).scale == 0) == (is_dropped, is_dropped)
+
+
+@pytest.mark.parametrize(
+    "step_count",
+    [
+        MAX_STEP_ENTRY_COUNT - 1,
+        pytest.param(MAX_STEP_ENTRY_COUNT, marks=expect_failure("L297: each stripe drops the summed entry by itself")),
+    ],
+)
+def test_a_published_step_is_in_every_stripe_after_a_copy_has_sent_earlier_steps_to_one(step_count):
+    swarm = create_swarm("abcd", workload=FixedWorkload({"w": np.zeros(16)}), stripe_count=2)
+    name, (_, second_owner) = find_non_owner(swarm), list_owners(swarm)
+    # Step i changes the value i of each stripe.
+    deltas = np.tile(np.eye(8), 2)
+    swarm.network.set_offline(name, True)
+    for delta in deltas[:step_count]:
+        swarm.submit_update(name, {"w": delta}, as_step=True)
+    swarm.add_host("copy", sorted(swarm.devices.keys() - {name}))
+    copy = swarm.restore_backup(swarm.take_backup(name), "copy")
+    receipt = swarm.submit_update(name, {"w": deltas[-1]}, as_step=True)
+    record_messages(swarm, lambda *message: message == ("copy", second_owner, "offer"))
+    copy.start()
+    wait_until(swarm, lambda: swarm.devices[second_owner].get_estimate().tensors["w"][step_count - 1] > 0.1)
+    copy.stop()
+    swarm.network.set_offline(name, False)
+    wait_until(swarm, lambda: is_published(swarm.devices[name], receipt))
+    factors = swarm.devices[name].get_estimate().tensors["w"][deltas[-1] > 0]
+    assert factors.min() > 0.1, factors

@@ -2,6 +2,7 @@
 
 import pytest
 
+from tests.protocol.faults import expect_failure
 from tests.protocol.support import restart_peer
 from tests.training.simulated_peer import Phone, create_swarm
 
@@ -51,3 +52,26 @@ def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm
     swarm.run_rounds(10)
     assert Phone(monkeypatch, swarm, "a").trainer.counters["scaled_updates"] == 1
     assert read_trained_distance(swarm) == pytest.approx(1)
+
+
+@pytest.mark.parametrize(
+    "resumed_names",
+    [
+        ["a"],
+        ["copy"],
+        pytest.param(["a", "copy"], marks=expect_failure("W298: each copy submits it under its own update_id")),
+    ],
+    ids="+".join,
+)
+def test_deferred_progress_counts_once_after_its_disk_is_copied(monkeypatch, swarm, resumed_names):
+    swarm.network.set_partition({"a"})
+    restart_peer(swarm, "a")
+    Phone(monkeypatch, swarm, "a").take_steps(1)
+    swarm.add_host("copy", "bc")
+    swarm.restore_backup(swarm.take_backup("a"), "copy").start()
+    swarm.network.heal()
+    for name in resumed_names:
+        swarm.run_rounds(10)
+        Phone(monkeypatch, swarm, name)
+    # The copy's step alone counts half, since it shares the divisor with the step weight that "a" has announced.
+    assert read_trained_distance(swarm) == pytest.approx(0.75, abs=0.26)
