@@ -78,11 +78,12 @@ know of; we did not confirm that. A test with thousands of calls timed out when 
 
 Reading and instrumenting found sources of chance that had not failed yet:
 
-- The message fuzzer was seeded, but its mask keys were not, and a mutation keeps masks from canceling. They are seeded now.
+- The message fuzzer was seeded, but its mask keys were not, and a mutation keeps masks from canceling. The noise in a step's
+  low bits depends on them too. All tests now seed them; `pushsum simulate` does not.
 - Tests that create torch modules depended on the tests before them. A fixture seeds torch.
 - Hypothesis has a health check that measures time, and one test failed if a download did.
-- We compared the times of the first 25,000 events of 680 simulated tests in two processes. Two differed, because they read
-  estimates in the order of a set.
+- We compared the times of the first 25,000 events of about 2,000 simulated tests in two processes. Two differed because they read
+  estimates in the order of a set, and two because of the mask keys.
 
 Not fixed: a stopped peer's port can pass to a peer of a concurrent test, which then records a refusal of another swarm.
 Two tests assert that there is none. We never saw it.

@@ -3,9 +3,11 @@
 import itertools
 import logging
 import os
+import random
 import signal
 import socket
 from pathlib import Path
+from types import SimpleNamespace
 
 import hypothesis
 import pytest
@@ -117,6 +119,12 @@ def swarm(swarm_factory):
 @pytest.fixture
 def credentials_path(swarm):
     return swarm.enroll_device()
+
+
+@pytest.fixture(autouse=True)
+def seed_mask_keys(monkeypatch):
+    """The noise of `fill_low_bits` and the sum of a damaged upload depend on these keys, in simulations too."""
+    monkeypatch.setattr("pushsum.codec.masking.secrets", SimpleNamespace(token_bytes=random.Random(0).randbytes))
 
 
 @pytest.fixture(autouse=True)

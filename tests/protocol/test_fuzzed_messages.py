@@ -22,12 +22,6 @@ from tests.protocol.faults import audit_disks
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, sum_counter
 
 
-@pytest.fixture(autouse=True)
-def seed_mask_keys(monkeypatch):
-    """A mutation can keep masks from canceling, and the rest of the run then depends on their keys."""
-    monkeypatch.setattr("secrets.token_bytes", random.Random(0).randbytes)
-
-
 def mutate_value(value, rng):
     """Return `value` with one part changed, and of the same type."""
     if isinstance(value, JoinList):

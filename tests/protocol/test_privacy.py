@@ -1,6 +1,5 @@
 """Phones train on real text with planted words. Each records all that it receives, and guesses who typed each word."""
 
-import random
 from collections import defaultdict
 from pathlib import Path
 
@@ -173,12 +172,6 @@ def compute_best_precision(recording, typists, typist):
     """Return the largest fraction of the top words of `typist`, in any peer's recording, that it really typed."""
     count = np.count_nonzero(typists == typist)
     return max(np.mean(typists[np.argsort(each[typist])[-count:]] == typist) for each in recording.scores.values())
-
-
-@pytest.fixture(autouse=True)
-def seed_keys(monkeypatch):
-    rng = random.Random(0)
-    monkeypatch.setattr("secrets.token_bytes", lambda size=32: rng.randbytes(size))
 
 
 def test_aggregators_attribute_planted_words_without_masks():

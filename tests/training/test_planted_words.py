@@ -3,7 +3,6 @@
 It is told which sum has the word, which docs/security.md concedes. All holders and replicas see only such sums.
 """
 
-import random
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -158,12 +157,6 @@ def assert_guesses_are_random(results):
     chance = 1 / PHONE_COUNT
     # The two rows of a word are not independent.
     assert accuracy <= chance + 3 * np.sqrt(chance * (1 - chance) / (len(results) / 2))
-
-
-@pytest.fixture(autouse=True)
-def seed_keys(monkeypatch):
-    rng = random.Random(0)
-    monkeypatch.setattr("secrets.token_bytes", lambda size=32: rng.randbytes(size))
 
 
 def test_the_low_bits_of_a_sum_do_not_show_whose_grid_a_row_has(monkeypatch):
