@@ -16,3 +16,6 @@ Leaving a gap for each dropped step was rejected, since phones drop one on many 
 has lost several unsynced updates at once.
 
 **Cost.** A leave can wait for one more download. An upload of several steps costs a sync.
+
+**Afterwards.** Of 8,081 seeds from 300000, 19 missed a deadline ([H1](H1-slow-convergence.md)), and one found a check that did not count a holder which had switched generation.
+In one, a restored snapshot published the first update of a copy's entry, which then counted twice ([L3](L3-copied-disks.md)).
