@@ -39,6 +39,8 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Wake slots](wake-slots.md) | How do short jobs fill their batches? |
 | | [Watching and naming](watching-the-model-and-naming-devices.md) | How does the operator keep the best model, and name a device? |
 | | [1,000 full-size peers](thousand-full-size-peers.md) | Do the bytes and rounds hold on many machines? |
+| | [20,000 peers](twenty-thousand-peers.md) | Does the whole fleet converge, also through faults? |
+| | [Where the time goes](where-the-time-goes.md) | Why does an average take 30 times the limit? |
 | Reference | [Baseline](baseline.md) | What do float32 shares and textbook push-sum cost? |
 | | [Figures of 0.1](figures-of-0.1.md), *replaced* | What did the first protocol cost? |
 | | [Measuring persistent groups](group-measurements.md), *replaced* | Which targets does the second protocol meet, and which does it miss? |

@@ -24,4 +24,4 @@ model and 1,000 equal models went up as masked mass. In the fourth run that had 
 reached 323 MB. We had sized the disks, at 250 MB a peer, from the fault-free runs. From 210 s on, 995 peers stopped with a clear error. Their disks kept conservation, saved and exactly once, with a
 drift of 3e-15, but the run says nothing about convergence. Its updates began after only 6 rounds, probably before the start had finished.
 
-**Next.** Let equal models share one copy in a mass start. Find out why a plain update under faults leaves so many accounts and so much on disk, and then repeat the last run.
+**Next.** Let equal models share one copy in a mass start. Find out why a plain update under faults leaves so many accounts and so much on disk, and then repeat the last run. [Both are done](twenty-thousand-peers.md).
