@@ -14,7 +14,7 @@ _CACHED_SECRET_COUNT = 256
 
 
 class MaskKeys:
-    """A key pair that is never saved. Masks cancel exactly, so its value affects no result of a simulation."""
+    """A key pair that is never saved. Masks cancel exactly, so it affects a result only through `fill_low_bits`."""
 
     def __init__(self) -> None:
         private_key = secrets.token_bytes(KEY_SIZE_BYTES)
