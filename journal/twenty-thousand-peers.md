@@ -9,7 +9,7 @@
 5. Does `mixing="pairs"` keep the promises at 1,000 real peers with 10% slow? One epoch takes them 30 s of 32 cores, and that run did not finish on one machine.
 
 **The answers are yes,** with rounds that were longer than 10 s where peers shared cores. [The results](../docs/multi-machine-runs.md#results) have the passing runs, and
-[another entry](where-the-time-goes.md) answers the first question. All runs had AMD EPYC virtual machines and 50 ms round trips. They took about 980 core-hours.
+[another entry](where-the-time-goes.md) answers the first question. All runs had AMD EPYC virtual machines and 50 ms round trips. They took about 975 core-hours.
 
 ## The runs that led there
 
