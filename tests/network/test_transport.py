@@ -123,9 +123,14 @@ async def test_failed_dials_are_reported_without_a_refusal(open_endpoint):
 
 @run_async
 async def test_source_port_of_a_dial_can_be_listened_on(open_endpoint):
-    tcp_socket, _ = await connect_socket((await open_endpoint()).address)
-    with tcp_socket, await open_listener(*tcp_socket.getsockname()) as listener:
-        assert listener.getsockname() == tcp_socket.getsockname()
+    """The kernel can give a dial's port to another program's connection too, which then blocks that one port."""
+    address, listened_count = (await open_endpoint()).address, 0
+    for _ in range(16):
+        tcp_socket, _ = await connect_socket(address)
+        with tcp_socket, contextlib.suppress(OSError), await open_listener(*tcp_socket.getsockname()) as listener:
+            assert listener.getsockname() == tcp_socket.getsockname()
+            listened_count += 1
+    assert listened_count >= 8
 
 
 @run_async
