@@ -98,3 +98,17 @@ def test_plain_updates_go_on_without_a_callee_that_stays_silent(swarm):
     receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
     del receipts[pause_at_first(swarm, MassRequest).name]
     assert swarm.run_rounds(3, lambda: are_published(swarm, receipts))
+
+
+@pytest.mark.parametrize(
+    "min_member_count", [64, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="H299: calls persist"))]
+)
+def test_a_member_that_crashes_in_its_batch_does_not_delay_plain_updates(monkeypatch, min_member_count):
+    monkeypatch.setattr(stragglers, "_MIN_MEMBER_COUNT", min_member_count)
+    swarm = create_swarm([f"peer{index}" for index in range(24)], stripe_count=1, marker_count=96)
+    receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
+    device = pause_at_first(swarm, MemberRequest)
+    device.resume()
+    device.stop()
+    del receipts[device.name]
+    assert swarm.run_rounds(0.5, lambda: are_published(swarm, receipts))
