@@ -41,7 +41,7 @@ from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.pairs.epochs import Epochs
 from pushsum.pairs.mixer import Mixer
-from pushsum.progress.step_author import Activity
+from pushsum.progress.activity import Activity
 from pushsum.replication.link import Link
 from pushsum.replication.reporter import Reporter
 from pushsum.replication.witnesses import Witnesses

@@ -13,7 +13,7 @@ from pushsum.base.weights import to_float, to_units
 from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
-from pushsum.progress.step_author import Activity
+from pushsum.progress.activity import Activity
 from pushsum.progress.step_compression import MAX_COMPRESSED_RMS
 from pushsum.roster.context import Context
 from pushsum.roster.join_gossip import JoinGossip

@@ -10,7 +10,8 @@ from pushsum.aggregation.uploader import Uploader
 from pushsum.base.arrays import Array
 from pushsum.codec.masking import MaskKeys
 from pushsum.engine.ownership import Ownership
-from pushsum.progress.step_author import Activity, StepAuthor
+from pushsum.progress.activity import Activity
+from pushsum.progress.step_author import StepAuthor
 from pushsum.replication.link import Link
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context

@@ -1,6 +1,5 @@
-"""The trainer's side of one stripe: it offers its steps, and tells the owner at each heartbeat that it is training."""
+"""The trainer's side of one stripe: it offers and uploads its steps."""
 
-import math
 from dataclasses import dataclass, replace
 from functools import partial, reduce
 
@@ -20,18 +19,16 @@ from pushsum.codec.exact import encode_fixed_point, round_to_fixed_point
 from pushsum.codec.masked_sums import measure_extent
 from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
+from pushsum.progress.activity import Activity, Announcer
 from pushsum.progress.step_compression import draw_row_counts, encode_levels, project_upload
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.owners import OwnerTracker
 from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.offers import EntryOffer, Offerer
-from pushsum.wire.messages.reports import Heartbeat
 
 # With this many trainers, full batches are frequent enough that every step waits for one.
 MIN_PRIVATE_TRAINER_COUNT = 32
-# A peer counts as training for this long after a step, plus twice the time that the step took.
-_MIN_ACTIVE_ROUNDS = 2
 # `round_to_fixed_point` keeps every step that is within these limits.
 _MIN_STEP, _MIN_STEP_RATIO = 2.0**-1000, 2.0**-46
 # A member that stops in a batch delays the others, so a peer whose last run ended with a step waits this long.
@@ -50,30 +47,6 @@ class _Loan:
     until: float
 
 
-@dataclass(slots=True)
-class Activity:
-    """Whether this peer is training now. All stripes share it."""
-
-    has_budget: bool
-    step_weight: float = 0.0
-    step_started_at: float | None = None
-    until: float = -math.inf
-    # The update index of the last step of which any stripe was exposed.
-    exposed_index: int = 0
-
-    def record_announcement(self, context: Context, step_weight: float) -> None:
-        clock = context.clock
-        if clock.now >= self.until:
-            self.step_started_at, self.until = clock.now, clock.now + clock.staleness_limit_s / 2
-        self.step_weight = step_weight
-
-    def record_step(self, context: Context, step_weight: float) -> None:
-        clock = context.clock
-        duration_s = 0.0 if self.step_started_at is None else clock.now - self.step_started_at
-        self.step_weight, self.step_started_at = step_weight, clock.now
-        self.until = clock.now + min(clock.staleness_limit_s, _MIN_ACTIVE_ROUNDS * clock.period_s + 2 * duration_s)
-
-
 class StepAuthor:
     def __init__(
         self, context: Context, tracker: OwnerTracker, replica: Replica, activity: Activity, stripe_index: int
@@ -83,8 +56,7 @@ class StepAuthor:
         self._replica = replica
         self._activity = activity
         self._stripe = context.state.stripes[stripe_index]
-        # The heartbeat of the last offer, and its manifest and origin digest.
-        self._offered: tuple[Heartbeat, tuple[Manifest, int]] | None = None
+        self._announcer = Announcer(context, activity, stripe_index)
         self._is_slow = False
         # Those of the last step, if this run has saved it and prepared no upload since.
         self._unsent_indexes: IndexRange | None = None
@@ -165,19 +137,10 @@ class StepAuthor:
         if not (offerer.is_stopping or context.clock.is_due(self._offer_at)):
             return None
         entries, _, header = self._select_entries(self._count_lent_entries())
-        if not entries and (context.clock.now >= self._activity.until or offerer.is_stopping):
-            if self._offered is None:
-                return None
-            self._offered = None
-            return offerer.create_offer(self._stripe.index, Manifest(), UploadKind(Lane.STEP), has_update=False)
-        content = header.manifest, self._replica.progress.origin_digest
-        if self._offered and self._offered[0] is route.heartbeat and (not entries or self._offered[1] == content):
-            return None
-        self._offered, self._is_slow = (route.heartbeat, content), offerer.is_slow
-        step_weight = to_float(header.weight_units) if entries else self._activity.step_weight
-        offer = offerer.create_offer(
-            self._stripe.index, header.manifest, self._create_kind(), has_update=True, step_weight=step_weight
-        )
+        offer = self._announcer.take_offer(offerer, route.heartbeat, header if entries else None, self._create_kind())
+        if offer is None or not offer.has_update:
+            return offer
+        self._is_slow = offerer.is_slow
         return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(combine_rms(entries)))
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
