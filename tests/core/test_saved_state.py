@@ -1,4 +1,4 @@
-"""Disk format 3 and copy detection, on a simulated disk."""
+"""The disk format and copy detection, on a simulated disk."""
 
 import contextlib
 import math

@@ -1,6 +1,7 @@
 """Fixtures are archives of data directories and expected.json. This module also runs under pushsum 0.1.0."""
 
 import dataclasses
+import hashlib
 import io
 import json
 import tarfile
@@ -31,3 +32,26 @@ def read_archive(path):
         directory, name = file_path.split("/")
         directories.setdefault(directory, {})[name] = data
     return directories, expected
+
+
+def hash_array(values):
+    return hashlib.sha256(np.ascontiguousarray(values).tobytes()).hexdigest()
+
+
+def describe_format3_state(state):
+    """Return what no migration may change."""
+    replica = state.replica
+    return {
+        "peer_id": replica.peer_id,
+        "weight_units": replica.weight_units,
+        "checkpoint": (state.checkpoint or b"").decode(),
+        "update_ids": list(state.receipts.recent),
+        "heights": [
+            sorted([key, each.head.height] for key, each in stripe.by_id.items()) for stripe in replica.accounts
+        ],
+        "branches": [
+            sorted([key, each.header.head.height, hash_array(each.values)] for key, each in progress.branches.items())
+            for progress in replica.progress
+        ],
+        "remainders": [hash_array(log.remainder) for log in replica.step_logs],
+    }

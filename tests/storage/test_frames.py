@@ -92,12 +92,12 @@ def test_power_loss_keeps_all_synced_frames_and_a_prefix_of_the_rest():
     assert dropped_count > 0
 
 
-@pytest.mark.parametrize("version", [0, 4])
+@pytest.mark.parametrize("version", [0, 5])
 def test_unknown_format_version_is_refused_by_name(monkeypatch, version):
     with monkeypatch.context() as patch:
         patch.setattr(frames_module, "FORMAT_VERSION", version)
         content = build_content()
-    with pytest.raises(StorageError, match=f"format version {version}; this pushsum reads 1 to 3"):
+    with pytest.raises(StorageError, match=f"format version {version}; this pushsum reads 1 to 4"):
         read_payloads(content)
 
 

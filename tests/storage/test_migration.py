@@ -80,7 +80,7 @@ def assert_migrates_whole(disk):
     assert get_format_version(disk) < 3
     assert serialize_state(recover_state(disk)) == converted[0]
     disk.lose_power()
-    assert get_format_version(disk) == 3
+    assert get_format_version(disk) == 4
     assert read_everything(disk) == converted
 
 
@@ -159,7 +159,7 @@ def test_failure_at_every_operation_of_the_migration_loses_nothing(name, error):
             disk.before_operation = lambda operation: None
             recover_state(disk)
             disk.lose_power()
-            assert get_format_version(disk) == 3
+            assert get_format_version(disk) == 4
             assert read_everything(disk) == expected
 
 

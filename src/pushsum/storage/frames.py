@@ -23,7 +23,7 @@ from pushsum.errors import CorruptDataError, StorageError
 from pushsum.storage.files import File
 
 # The newest one.
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 _FILE_MAGIC = b"pushsum\n"
 _FRAME_MAGIC = b"\xf7psf"
 # Magic, format version, synced size, flags.

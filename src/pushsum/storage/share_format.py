@@ -1,4 +1,4 @@
-"""Disk format 3, which holds a `ShareState`."""
+"""Disk format 4, which holds a `ShareState`."""
 
 from collections.abc import Callable, Iterator
 from dataclasses import dataclass, field, replace
@@ -100,17 +100,18 @@ def _migrate_format(
     version: int, snapshot: Payload, batches: Iterator[Payload], load_blob: BlobLoader
 ) -> tuple[ShareState, BlobEncoders]:
     # Imported on demand: the old formats take a sixth of a peer's import time.
+    from pushsum.storage.migrations.format3 import migrate_format3
     from pushsum.storage.migrations.migrate import migrate_format1, migrate_format2
 
-    return (migrate_format1 if version == 1 else migrate_format2)(snapshot, batches, load_blob)
+    return {1: migrate_format1, 2: migrate_format2, 3: migrate_format3}[version](snapshot, batches, load_blob)
 
 
 SHARE_FORMAT: StateFormat[ShareState, ShareRecord] = StateFormat(
-    version=3,
+    version=4,
     snapshot_serializer=_SnapshotSerializer(),
     batch_serializer=Serializer(list[ShareRecord]),
     apply_record=apply_record,
     estimate_replay_cost=estimate_replay_cost,
     verify_state=ShareState.verify,
-    migrations={version: partial(_migrate_format, version) for version in (1, 2)},
+    migrations={version: partial(_migrate_format, version) for version in (1, 2, 3)},
 )

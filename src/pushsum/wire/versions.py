@@ -5,7 +5,7 @@ docs/wire-format.md#compatibility says which change needs a feature, and which a
 
 from pushsum.errors import ProtocolError
 
-PROTOCOL_VERSION = 4
+PROTOCOL_VERSION = 5
 # A feature is a part of the protocol that a connection uses only if both ends have it. Each has one bit of these masks,
 # which is never reused. This version has none yet.
 SUPPORTED_FEATURES = 0

@@ -1,4 +1,4 @@
-"""Converts a replayed state of disk format 2 to format 3. See docs/disk-format.md.
+"""Converts a replayed state of disk format 2 to the current one. See docs/disk-format.md.
 
 The result depends only on the old files, and no new blob replaces one that the conversion reads. A migration that is
 interrupted before it replaces the state file can therefore start over.
