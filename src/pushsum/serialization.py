@@ -132,6 +132,8 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
     origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
     if annotation in _PLAIN_TYPES:
         return (lambda value, _: _check_type(value, annotation)), (lambda tree, _: _check_type(tree, annotation))
+    if isinstance(annotation, typing.NewType):
+        return _compile(annotation.__supertype__, is_remote)
     if annotation is Any:
         return (lambda value, _: value), (lambda tree, _: tree)
     if isinstance(annotation, enum.EnumType):

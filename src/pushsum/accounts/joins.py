@@ -6,12 +6,17 @@ from collections import Counter
 from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field, replace
 from functools import cached_property
+from typing import NewType
 
 import numpy as np
 
 from pushsum.base.arrays import Array, Buffer
 from pushsum.base.weights import MAX_JOINED_WEIGHT, UNITS_PER_WEIGHT
 from pushsum.errors import ProtocolError
+
+# The first peer id of a directory. A copy or a migration replaces the peer id and keeps the join id, so look up a peer
+# id or an author id only through `JoinMap.find_join_id`.
+JoinId = NewType("JoinId", int)
 
 # The join id and the fields of `Join`, with `name_version` last. `name` follows, padded with zeros.
 _ROW = struct.Struct("<Q16sIIdH")
@@ -61,14 +66,14 @@ class Join:
 
 
 @dataclass(frozen=True, eq=False, repr=False)
-class JoinMap(Mapping[int, Join]):
+class JoinMap(Mapping[JoinId, Join]):
     """Joins by id, as sorted rows of `word_count` words. 20,000 take 1.1 MB, and a merge is vectorized."""
 
     data: bytes = b""
     word_count: int = _MIN_WORD_COUNT
 
     @classmethod
-    def from_mapping(cls, joins: Mapping[int, Join]) -> "JoinMap":
+    def from_mapping(cls, joins: Mapping[JoinId, Join]) -> "JoinMap":
         if isinstance(joins, JoinMap):
             return joins
         rows = [_encode_row(key, joins[key]) for key in sorted(joins)]
@@ -86,10 +91,10 @@ class JoinMap(Mapping[int, Join]):
     def __len__(self) -> int:
         return len(self.data) // (8 * self.word_count)
 
-    def __iter__(self) -> Iterator[int]:
+    def __iter__(self) -> Iterator[JoinId]:
         yield from self.ids.tolist()
 
-    def __getitem__(self, join_id: int) -> Join:
+    def __getitem__(self, join_id: JoinId) -> Join:
         # Every supported platform is little-endian.
         ids = memoryview(self.data).cast("Q")[:: self.word_count]
         if (index := bisect_left(ids, join_id)) == len(ids) or ids[index] != join_id:
@@ -98,6 +103,17 @@ class JoinMap(Mapping[int, Join]):
         _, weight, version, generation_number, step_weight, name_version = _ROW.unpack_from(self.data, start)
         name = self.data[start + _ROW.size : stop].rstrip(b"\0").decode()
         return Join(int.from_bytes(weight, "little"), version, generation_number, step_weight, name, name_version)
+
+    # The narrower type lets the type checker reject a peer id.
+    def __contains__(self, join_id: JoinId) -> bool:  # type: ignore[override]
+        return super().__contains__(join_id)
+
+    def find_join_id(self, peer_id: int) -> JoinId | None:
+        """Return the id of the join of the peer or author `peer_id`, or None if the map has none."""
+        return JoinId(peer_id) if JoinId(peer_id) in self else None
+
+    def find_by_peer_id(self, peer_id: int) -> Join | None:
+        return None if (join_id := self.find_join_id(peer_id)) is None else self[join_id]
 
     def list_names(self) -> list[str]:
         """Return the distinct names, without the empty one."""
@@ -209,7 +225,7 @@ class JoinTotals:
         return sum(units for number, units in self.weight_units_by_generation.items() if number < generation_number)
 
 
-def list_weight_units(joins: JoinMap) -> list[tuple[int, int]]:
+def list_weight_units(joins: JoinMap) -> list[tuple[JoinId, int]]:
     """Return the id and the weight of each join, by ascending id."""
     return [(key, low + (high << 64)) for key, low, high in joins.rows[:, : _WEIGHT_HIGH + 1].tolist()]
 
@@ -222,7 +238,7 @@ def select_untrained(joins: JoinMap) -> JoinMap:
     return joins.select_rows(joins.rows[:, _STEP_WEIGHT].view("<f8") == 0)
 
 
-def encode_joins(joins: Mapping[int, Join]) -> bytes:
+def encode_joins(joins: Mapping[JoinId, Join]) -> bytes:
     """Return the rows of `joins` and then a byte with their `word_count`, or nothing if there are none."""
     packed = JoinMap.from_mapping(joins)
     return packed.data + bytes([packed.word_count]) if packed else b""
@@ -236,7 +252,7 @@ def decode_joins(data: Buffer) -> JoinMap:
     return joins
 
 
-def _encode_row(join_id: int, join: Join) -> bytes:
+def _encode_row(join_id: JoinId, join: Join) -> bytes:
     fields = join.version, join.generation_number, join.step_weight, join.name_version
     return _ROW.pack(join_id, join.weight_units.to_bytes(16, "little"), *fields) + join.name.encode()
 

@@ -7,7 +7,7 @@ import numpy as np
 from pushsum.accounts.account import AccountHeader, AccountSet, Block
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
-from pushsum.accounts.joins import Join, decode_joins
+from pushsum.accounts.joins import Join, JoinId, decode_joins
 from pushsum.accounts.origins import BranchOrigin, are_compatible
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.step_log import StepEntry
@@ -421,7 +421,7 @@ def _replace_peer_id(state: ReplicaState, peer_id: int) -> None:
     old_id, was_forked = state.peer_id, state.is_forked
     state.peer_id, state.is_forked = peer_id, False
     if not state.has_joined:
-        state.join_id = peer_id
+        state.join_id = JoinId(peer_id)
     for index, log in enumerate(state.logs):
         doubted = log.add_slots(log.list_entry_ids(), {UNKNOWN_ACCOUNT_ID: 1})
         own_ids = [each.entry_id for each in log.entries if each.has_update and each.entry_id.author_id == old_id]

@@ -14,7 +14,7 @@ from numpy.typing import DTypeLike
 from pushsum.accounts.account import AccountSet
 from pushsum.accounts.author_log import AuthorLog
 from pushsum.accounts.branches import Progress
-from pushsum.accounts.joins import Join, JoinMap, JoinTotals
+from pushsum.accounts.joins import Join, JoinId, JoinMap, JoinTotals
 from pushsum.accounts.layout import split_model
 from pushsum.accounts.step_log import StepLog
 from pushsum.accounts.sums import Sum, add_masses, create_zero_mass
@@ -32,7 +32,7 @@ class ReplicaState:
     # The author of new entries, and the owner of accounts. A copy of the disk replaces it.
     peer_id: int
     # The first `peer_id`. All copies of a disk share it, and so have one weight.
-    join_id: int
+    join_id: JoinId
     weight_units: int
     # One for each stripe.
     accounts: list[AccountSet] = field(default_factory=list)
@@ -58,7 +58,7 @@ class ReplicaState:
         totals.count_joins(self.joins, 1)
         return totals
 
-    def merge_joins(self, joins: Mapping[int, Join]) -> None:
+    def merge_joins(self, joins: Mapping[JoinId, Join]) -> None:
         totals, newer = self.join_totals, JoinMap.from_mapping(joins)
         totals.count_joins(self.joins.select_ids(newer.ids), -1)
         totals.count_joins(newer, 1)
@@ -151,6 +151,6 @@ def _divide_mass(mass: Array, weight: float) -> Float64Array:
 
 
 def create_state(schema: TensorSchema, peer_id: int, weight_units: int) -> ReplicaState:
-    state = ReplicaState(schema, peer_id, peer_id, weight_units)
+    state = ReplicaState(schema, peer_id, JoinId(peer_id), weight_units)
     state.start_generation(0, schema, create_zero_mass())
     return state

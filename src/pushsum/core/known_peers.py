@@ -63,8 +63,7 @@ class KnownPeers:
         self._writer.write_record(contacts, sync=saved_count < count <= tuning.SHUFFLE_SIZE)
 
     def has_peer_left(self, peer_id: int) -> bool:
-        """Return False for a copied directory, whose id is that of no join."""
-        join = self._writer.state.replica.joins.get(peer_id)
+        join = self._writer.state.replica.joins.find_by_peer_id(peer_id)
         return join is not None and join.has_left
 
     def get_last_address(self, peer_id: int) -> str | None:

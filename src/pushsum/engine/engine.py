@@ -15,7 +15,7 @@ import numpy as np
 
 from pushsum.accounts.author_log import Entry, EntryId, IndexRange
 from pushsum.accounts.gaps import RunKind, draw_range_start
-from pushsum.accounts.joins import Join, decode_joins
+from pushsum.accounts.joins import Join, JoinId, decode_joins
 from pushsum.accounts.labels import choose_min_label
 from pushsum.accounts.records import ContributionAdded, EntryAdded, EntrySealed, PeerIdReplaced, ReplicaRecord
 from pushsum.accounts.state import ReplicaState
@@ -270,7 +270,7 @@ class Engine:
         self._joins.recompute_digest()
         context.clock.schedule(context.clock.now)
 
-    def merge_joins(self, joins: dict[int, Join]) -> None:
+    def merge_joins(self, joins: dict[JoinId, Join]) -> None:
         self._joins.merge_joins(joins)
 
     def mark_revoked_joins(self) -> None:

@@ -7,7 +7,7 @@ may have been restored too, so one suffices only if it is confirmed itself. Othe
 
 from collections.abc import Sequence
 
-from pushsum.accounts.joins import list_weight_units, select_members
+from pushsum.accounts.joins import JoinId, list_weight_units, select_members
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbors
@@ -27,7 +27,7 @@ class Witnesses:
         # It is emptied once the peer is confirmed, since a large fleet's takes megabytes.
         self._known_units = dict(list_weight_units(select_members(state.joins)))
         self._required_units = sum(self._known_units.values()) // 2 - self._known_units.pop(state.join_id, 0)
-        self._seen_ids: set[int] = set()
+        self._seen_ids: set[JoinId] = set()
         self._confirm_at: float | None = None
 
     @property
@@ -39,8 +39,9 @@ class Witnesses:
             self._known_units.clear()
             return
         clock, reporting = self._context.clock, self._neighbors.list_reporting()
-        witnesses = [each for each in reporting if each.contact.peer_id in self._known_units]
-        self._seen_ids.update(each.contact.peer_id for each in witnesses)
+        join_ids = {each: self._context.state.joins.find_join_id(each.contact.peer_id) for each in reporting}
+        witnesses = {each: key for each, key in join_ids.items() if key is not None and key in self._known_units}
+        self._seen_ids.update(witnesses.values())
         if witnesses and self._confirm_at is None:
             self._confirm_at = clock.now + _MAX_WAIT_ROUNDS * clock.period_s
         has_most_weight = (

@@ -5,6 +5,7 @@ meets only a new one, that would adopt the outdated estimate. So both first sear
 once the swarm has trained, when no adoption moves the model, or if most weight has stopped in this peer's sight.
 """
 
+from pushsum.accounts.joins import JoinId
 from pushsum.base.limits import BoundedDict
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbors
@@ -18,8 +19,8 @@ class Isolation:
     def __init__(self, context: Context, neighbors: Neighbors) -> None:
         self._context = context
         self._neighbors = neighbors
-        # The neighbors whose last report said that they were stopping.
-        self._stopped_ids = BoundedDict[int, None](_MAX_STOPPED_COUNT)
+        # The joins of the neighbors whose last report said that they were stopping.
+        self._stopped_ids = BoundedDict[JoinId, None](_MAX_STOPPED_COUNT)
         self._search_started_at: float | None = None
         self.is_searching = False
 
@@ -33,10 +34,12 @@ class Isolation:
         clock, state, reporting = self._context.clock, self._context.state, self._neighbors.list_reporting()
         has_trained = any(each.branches for each in state.progress)
         for neighbor in () if has_trained else reporting:
-            if neighbor.capability is not Capability.UNAVAILABLE:
-                self._stopped_ids.pop(neighbor.contact.peer_id, None)
-            elif neighbor.contact.peer_id in state.joins:
-                self._stopped_ids.put(neighbor.contact.peer_id, None)
+            is_stopping = neighbor.capability is Capability.UNAVAILABLE
+            join_id = state.joins.find_join_id(neighbor.contact.peer_id) if is_stopping or self._stopped_ids else None
+            if join_id is not None and is_stopping:
+                self._stopped_ids.put(join_id, None)
+            elif join_id is not None:
+                self._stopped_ids.pop(join_id, None)
         if (
             not clock.is_stale
             or is_alone

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from pushsum.accounts.joins import Join, JoinMap, decode_joins, encode_joins
+from pushsum.accounts.joins import Join, JoinId, JoinMap, decode_joins, encode_joins
 from pushsum.accounts.records import JoinsMerged
 from pushsum.base.arrays import Array
 from pushsum.base.contacts import Contact
@@ -64,7 +64,7 @@ class JoinGossip:
         self._update_digest()
 
     def merge_joins(
-        self, joins: Mapping[int, Join], sender_id: int | None = None, *, should_flood: bool = True
+        self, joins: Mapping[JoinId, Join], sender_id: int | None = None, *, should_flood: bool = True
     ) -> None:
         """Save what is new in `joins`. The neighbor `sender_id` has them, and is left out of their flood."""
         known, received = self._context.state.joins, JoinMap.from_mapping(joins)
@@ -73,9 +73,10 @@ class JoinGossip:
             self._toggle_digests(known.select_ids(newer.ids))
             self._toggle_digests(newer)
             # Any neighbor can restore the others, so only a join that its own peer has sent is worth a sync.
-            is_first_copy = (
-                any(map(self._context.connections.get_by_peer_id, newer)) if sender_id is None else sender_id in newer
-            )
+            if sender_id is None:
+                is_first_copy = any(map(self._context.connections.get_by_peer_id, newer))
+            else:
+                is_first_copy = newer.find_join_id(sender_id) is not None
             self._context.write(JoinsMerged(encode_joins(newer)), is_first_copy)
             self._update_digest()
             if should_flood:

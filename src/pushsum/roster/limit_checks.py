@@ -19,7 +19,7 @@ def check_weight(sender: Connection, weight_units: int, *, has_plain_update: boo
 
 
 def check_joins(sender: Connection, joins: JoinMap) -> None:
-    if (join := joins.get(sender.contact.peer_id)) is not None:
+    if (join := joins.find_by_peer_id(sender.contact.peer_id)) is not None:
         check_weight(sender, max(join.weight_units, round(join.step_weight * UNITS_PER_WEIGHT)))
 
 

@@ -10,6 +10,7 @@ from typing import Annotated
 import xxhash
 
 from pushsum.accounts.author_log import EntryId, IndexRange
+from pushsum.accounts.joins import JoinId
 from pushsum.accounts.sums import Lane
 from pushsum.base.constraints import Range
 from pushsum.base.saved_clock import SavedClock
@@ -108,8 +109,8 @@ class OldDirectory:
     holder_ids: tuple[int, ...]
     # None unless it has taken part in training.
     training: Training | None
-    # By peer id, the joined weight of the peers that it knows to have left, until the map of joins has them.
-    leavers: dict[int, int]
+    # The joined weight of the peers that it knows to have left, until the map of joins has them.
+    leavers: dict[JoinId, int]
     # The weight that it has added in this generation, less what a later one takes from the map of joins.
     uncarried_units: int
     # Whether the peer has yet to become current, and still serves `ESTIMATE_BLOB_NAME`.

@@ -10,7 +10,7 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.accounts.author_log import IndexRange
-from pushsum.accounts.joins import Join
+from pushsum.accounts.joins import Join, JoinId
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.state import create_state as create_replica
 from pushsum.accounts.sums import Lane
@@ -87,7 +87,7 @@ def _convert_join(old: State, state: ShareState) -> None:
     )
     replica.has_joined = True
     others = [each for key, each in ledger.observations.items() if key not in (replica.join_id, ledger.peer_id)]
-    leavers = {each.lineage.peer_id: each.joined_weight for each in others if each.has_left}
+    leavers = {JoinId(each.lineage.peer_id): each.joined_weight for each in others if each.has_left}
     publications = [] if _is_trainer(old) else list(old.publications.values())
     holder_ids = {each.owner_id for each in publications if each.sent_count > each.published_count}
     holder_ids |= {doubt.holder_id for each in publications for doubt in each.doubts}
