@@ -4,7 +4,7 @@ from functools import reduce
 
 import pytest
 
-from pushsum.accounts.joins import Join, decode_joins, encode_joins
+from pushsum.accounts.joins import Join, JoinMap, decode_joins, encode_joins
 from pushsum.errors import ProtocolError
 
 
@@ -14,7 +14,7 @@ def test_named_and_unnamed_joins_survive_encoding():
 
 
 def test_20000_joins_with_the_longest_names_are_under_5_mb():
-    assert len(encode_joins({index: Join(1).rename(f"{index:064}") for index in range(20_000)})) == 2_240_001
+    assert len(encode_joins({index: Join(1).rename(f"{index:064}") for index in range(20_000)})) == 2_400_001
 
 
 def test_a_truncated_row_or_an_unprintable_name_is_refused():
@@ -34,3 +34,17 @@ def test_merging_in_any_order_keeps_the_newest_version_and_the_newest_name():
         merged = reduce(Join.merge, order)
         assert merged == Join(5, 2, 0, 3.0, "new", 2)
         assert all(merged.merge(each) is merged for each in copies)
+
+
+def test_a_join_is_found_by_its_id_and_by_its_last_peer_id():
+    moved = Join(5).rename("phone", 70).rename("phone", 80).rename("phone")
+    joins = decode_joins(encode_joins({1: moved, 2: Join(7)}))
+    assert [joins.find_join_id(each) for each in (1, 2, 80, 70, 0)] == [1, 2, 1, None, None]
+    assert joins.find_by_peer_id(80) == moved
+    assert joins.list_peer_ids() == [1, 2, 80]
+    assert JoinMap().find_join_id(80) is None
+
+
+def test_concurrent_peer_ids_merge_to_the_same_one_in_either_order():
+    first, second = Join(5).rename("phone", 70), Join(5).rename("phone", 80)
+    assert first.merge(second) == second.merge(first) == second

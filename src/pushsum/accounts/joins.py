@@ -18,11 +18,11 @@ from pushsum.errors import ProtocolError
 # id or an author id only through `JoinMap.find_join_id`.
 JoinId = NewType("JoinId", int)
 
-# The join id and the fields of `Join`, with `name_version` last. `name` follows, padded with zeros.
-_ROW = struct.Struct("<Q16sIIdH")
+# The join id and the fields of `Join`, with `peer_id` and `name_version` last. `name` follows, padded with zeros.
+_ROW = struct.Struct("<Q16sIIdQH")
 _MAX_NAME_LENGTH = 64
 # A row is a whole number of u64 words. These are the indexes of some.
-_ID, _WEIGHT_LOW, _WEIGHT_HIGH, _VERSIONS, _STEP_WEIGHT = range(5)
+_ID, _WEIGHT_LOW, _WEIGHT_HIGH, _VERSIONS, _STEP_WEIGHT, _PEER_ID = range(6)
 _MIN_WORD_COUNT, _MAX_WORD_COUNT = -(-_ROW.size // 8), -(-(_ROW.size + _MAX_NAME_LENGTH) // 8)
 _MAX_NAME_VERSION = 2**16 - 1
 MAX_JOIN_VERSION = 2**32 - 1
@@ -43,8 +43,10 @@ class Join:
     step_weight: float = 0.0
     # The name in the device's certificate, or "". A peer that gets the join from the device sets it, never the device.
     name: str = ""
-    # Raised with each change of `name`, since a data directory can be opened with another device's credentials.
+    # Raised with each change of `name` or `peer_id`. A data directory can be opened with another device's credentials.
     name_version: int = 0
+    # The last peer id other than the join id under which the directory has connected, or 0. It is set like `name`.
+    peer_id: int = 0
 
     @property
     def has_left(self) -> bool:
@@ -53,13 +55,17 @@ class Join:
     def merge(self, other: "Join") -> "Join":
         """Return the newer join with the newer name, or `self` if it has both. Two disks can issue the same version."""
         newer = other if (other.version, other.step_weight) > (self.version, self.step_weight) else self
-        named = other if (other.name_version, other.name) > (self.name_version, self.name) else self
-        return newer if named is newer else replace(newer, name=named.name, name_version=named.name_version)
+        named = max(self, other, key=lambda each: (each.name_version, each.name, each.peer_id))
+        if named is newer:
+            return newer
+        return replace(newer, name=named.name, name_version=named.name_version, peer_id=named.peer_id)
 
-    def rename(self, name: str) -> "Join":
-        if name == self.name:
+    def rename(self, name: str, peer_id: int = 0) -> "Join":
+        """Return the join with `name`, and with `peer_id` unless that is 0."""
+        peer_id = peer_id or self.peer_id
+        if (name, peer_id) == (self.name, self.peer_id):
             return self
-        return replace(self, name=name, name_version=min(self.name_version + 1, _MAX_NAME_VERSION))
+        return replace(self, name=name, name_version=min(self.name_version + 1, _MAX_NAME_VERSION), peer_id=peer_id)
 
     def mark_left(self, *, has_left: bool) -> "Join":
         return replace(self, version=min(self.version + (self.has_left != has_left), MAX_JOIN_VERSION))
@@ -67,7 +73,7 @@ class Join:
 
 @dataclass(frozen=True, eq=False, repr=False)
 class JoinMap(Mapping[JoinId, Join]):
-    """Joins by id, as sorted rows of `word_count` words. 20,000 take 1.1 MB, and a merge is vectorized."""
+    """Joins by id, as sorted rows of `word_count` words. 20,000 take 1.3 MB, and a merge is vectorized."""
 
     data: bytes = b""
     word_count: int = _MIN_WORD_COUNT
@@ -100,17 +106,25 @@ class JoinMap(Mapping[JoinId, Join]):
         if (index := bisect_left(ids, join_id)) == len(ids) or ids[index] != join_id:
             raise KeyError(join_id)
         start, stop = 8 * self.word_count * index, 8 * self.word_count * (index + 1)
-        _, weight, version, generation_number, step_weight, name_version = _ROW.unpack_from(self.data, start)
+        _, weight, version, number, step_weight, peer_id, name_version = _ROW.unpack_from(self.data, start)
         name = self.data[start + _ROW.size : stop].rstrip(b"\0").decode()
-        return Join(int.from_bytes(weight, "little"), version, generation_number, step_weight, name, name_version)
+        return Join(int.from_bytes(weight, "little"), version, number, step_weight, name, name_version, peer_id)
 
     # The narrower type lets the type checker reject a peer id.
     def __contains__(self, join_id: JoinId) -> bool:  # type: ignore[override]
         return super().__contains__(join_id)
 
     def find_join_id(self, peer_id: int) -> JoinId | None:
-        """Return the id of the join of the peer or author `peer_id`, or None if the map has none."""
-        return JoinId(peer_id) if JoinId(peer_id) in self else None
+        """Return the id of the join whose first or last peer id is `peer_id`, or None if the map has none."""
+        if JoinId(peer_id) in self:
+            return JoinId(peer_id)
+        join_ids = self.ids[self.rows[:, _PEER_ID] == peer_id]
+        return JoinId(int(join_ids[0])) if peer_id and len(join_ids) else None
+
+    def list_peer_ids(self) -> list[int]:
+        """Return the ids for which `find_join_id` finds a join."""
+        peer_ids = self.rows[:, _PEER_ID]
+        return [*self.ids.tolist(), *peer_ids[peer_ids > 0].tolist()]
 
     def find_by_peer_id(self, peer_id: int) -> Join | None:
         return None if (join_id := self.find_join_id(peer_id)) is None else self[join_id]
@@ -168,6 +182,8 @@ class JoinMap(Mapping[JoinId, Join]):
             )
         if not ((self.ids[1:] > self.ids[:-1]).all() and (self.ids[-1:] < 2**63).all()):
             raise ProtocolError("the ids in a list of joins must ascend, and be below 2**63")
+        if not (self.rows[:, _PEER_ID] < 2**63).all():
+            raise ProtocolError("Join.peer_id must be below 2**63")
         step_weights = self.rows[:, _STEP_WEIGHT].view("<f8")
         if not ((step_weights >= 0) & (step_weights <= MAX_JOINED_WEIGHT)).all():
             raise ProtocolError(f"Join.step_weight must be from 0 to {MAX_JOINED_WEIGHT:g}")
@@ -253,7 +269,7 @@ def decode_joins(data: Buffer) -> JoinMap:
 
 
 def _encode_row(join_id: JoinId, join: Join) -> bytes:
-    fields = join.version, join.generation_number, join.step_weight, join.name_version
+    fields = join.version, join.generation_number, join.step_weight, join.peer_id, join.name_version
     return _ROW.pack(join_id, join.weight_units.to_bytes(16, "little"), *fields) + join.name.encode()
 
 

@@ -45,7 +45,7 @@ def list_devices(node: ShareNode) -> tuple[DeviceReport, ...]:
             float(join.step_weight),
             join.has_left,
             node.documents.is_name_revoked(join.name),
-            label_stops.get(join_id, 0),
+            max(label_stops.get(join_id, 0), label_stops.get(join.peer_id, 0)),
         )
         for join_id, join in replica.joins.items()
     )

@@ -73,7 +73,9 @@ async def _audit_swarm(
         index: report for index, report in enumerate(stopped_reports) if report.peer_id not in answered_ids
     }
     audit = compute_running_audit(stopped | reports, stopped | stable)
-    absent = _find_absent_contacts(first_pass, {report.peer_id for report in (stopped | stable).values()})
+    # A saved contact has the join id of a directory that has since been migrated or moved.
+    audited_ids = {each for report in (stopped | stable).values() for each in (report.peer_id, report.join_id)}
+    absent = _find_absent_contacts(first_pass, audited_ids)
     unreachable = {contact.address or f"{contact.peer_id} (not public)" for contact in absent}
     departure_timeout_s = client.get_settings().departure_timeout_s
     may_return = any(contact.silence_s < departure_timeout_s for contact in absent)

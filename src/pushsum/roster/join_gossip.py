@@ -49,6 +49,8 @@ class JoinGossip:
         self._large_replies: list[Request[CallBody]] = []
         # By peer id.
         self._copies: dict[int, Call[CallBody]] = {}
+        # The `name_version` of the own join when its name was last found to be revoked.
+        self._revoked_name_version: int | None = None
         self.digest = 0
         self.recompute_digest()
 
@@ -74,11 +76,12 @@ class JoinGossip:
             self._toggle_digests(newer)
             # Any neighbor can restore the others, so only a join that its own peer has sent is worth a sync.
             if sender_id is None:
-                is_first_copy = any(map(self._context.connections.get_by_peer_id, newer))
+                is_first_copy = any(map(self._context.connections.get_by_peer_id, newer.list_peer_ids()))
             else:
                 is_first_copy = newer.find_join_id(sender_id) is not None
             self._context.write(JoinsMerged(encode_joins(newer)), is_first_copy)
             self._update_digest()
+            self._check_own_name()
             if should_flood:
                 self._flood.add_joins(newer)
         if sender_id is not None:
@@ -87,14 +90,18 @@ class JoinGossip:
     def mark_revoked_joins(self) -> None:
         """Call it after a revocation list has been installed."""
         self.merge_joins(self._find_revoked_joins(self._context.state.joins))
+        self._check_own_name()
 
     def handle_request(self, request: Request[CallBody], body: JoinsRequest) -> None:
         if joins := self._decode_checked_joins(request.sender, body.data):
             self.merge_joins(joins)
-            # A peer sends only its own join in a request, so the connection's certificate names that join.
+            # A peer sends only its own join in a request, so the connection has that join's name and peer id.
             connection = self._context.connections.get_by_contact(request.sender)
-            if len(joins) == 1 and connection is not None and (name := connection.remote_name):
-                self.merge_joins({key: self._context.state.joins[key].rename(name) for key in joins})
+            if len(joins) == 1 and connection is not None:
+                (join_id,), peer_id = joins, request.sender.peer_id
+                join = self._context.state.joins[join_id]
+                renamed = join.rename(connection.remote_name or join.name, 0 if peer_id == join_id else peer_id)
+                self.merge_joins({join_id: renamed})
             # A flood may have brought them without a sync.
             self._context.save_record(JoinsMerged(encode_joins(self._context.state.joins.select_ids(joins.ids))))
         if not body.bucket_digests:
@@ -128,6 +135,12 @@ class JoinGossip:
                     request = JoinsRequest(b"", encode_joins({state.join_id: state.joins[state.join_id]}))
                     self._copies[neighbor.contact.peer_id] = context.calls.start_call(neighbor.contact, request)
         self._flood.advance(self.digest)
+
+    def _check_own_name(self) -> None:
+        """Send the own join again if it has the revoked name of a copy, under which all others mark it as left."""
+        join = self._context.state.joins.get(self._context.state.join_id)
+        if join is not None and join.name_version != self._revoked_name_version and self._is_name_revoked(join.name):
+            self._revoked_name_version, self._copies = join.name_version, {}
 
     def _find_revoked_joins(self, joins: JoinMap) -> JoinMap:
         """Return the other devices' `joins` whose name is revoked, marked as left, since those can never leave."""

@@ -2,14 +2,22 @@
 
 from collections.abc import Iterator
 
-from pushsum.core.state import ShareRecord, ShareState, apply_record
+import numpy as np
+
+from pushsum.accounts.joins import JoinMap, encode_joins
+from pushsum.accounts.records import JoinsMerged
+from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState, apply_record
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
+
+# The index of the word with `Join.peer_id`, which the rows of format 3 lack.
+_PEER_ID_INDEX = 5
 
 
 def migrate_format3(snapshot: Payload, batches: Iterator[Payload], _: BlobLoader) -> tuple[ShareState, BlobEncoders]:
     """All blobs keep their names and their files."""
     state = snapshot.decode(SHARE_FORMAT.snapshot_serializer)
+    state.replica.joins = _convert_joins(state.replica.joins)
     for batch in batches:
         for record in batch.decode(SHARE_FORMAT.batch_serializer):
             apply_format3_record(state, record)
@@ -18,9 +26,16 @@ def migrate_format3(snapshot: Payload, batches: Iterator[Payload], _: BlobLoader
 
 def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
     """Apply `record` as its writer did, since other peers hold the same bits and later records depend on them."""
+    match record:
+        case ReplicaChanged(JoinsMerged(data)) if data:
+            record = ReplicaChanged(JoinsMerged(encode_joins(_convert_joins(JoinMap(bytes(data[:-1]), data[-1])))))
     apply_record(state, record)
 
 
 def convert_state(state: ShareState) -> ShareState:
     """Return the replayed `state` with the invariants of the current format."""
     return state
+
+
+def _convert_joins(joins: JoinMap) -> JoinMap:
+    return JoinMap(np.insert(joins.rows, _PEER_ID_INDEX, 0, axis=1).tobytes(), joins.word_count + 1)
