@@ -24,9 +24,6 @@ from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.handover import Confirmation, SuccessorRequest
 from pushsum.wire.messages.shares import CallBody
 
-# A leaver then drops a step that still waits for a full batch. A successor would see it unmasked.
-_HELD_STEP_ROUNDS = 3
-
 
 class Goal(enum.Enum):
     RUN = enum.auto()
@@ -46,7 +43,7 @@ class Handover:
         self._succession: Call[CallBody] | None = None
         # By stripe, what a successor must have. It does not follow later blocks, which could outrun a slow neighbor.
         self._required_versions: list[Version] = []
-        self._retry_at = self._drop_steps_at = -math.inf
+        self._retry_at = -math.inf
         # By stripe index, the time until which an account that this peer has agreed to take may arrive.
         self._expected_until: dict[int, float] = {}
 
@@ -54,7 +51,6 @@ class Handover:
         if self._succession is not None:
             self._succession.cancel()
         self.goal, self._succession, self._required_versions = goal, None, []
-        self._drop_steps_at = self._context.clock.now + _HELD_STEP_ROUNDS * self._context.clock.period_s
 
     def handle_ownership_request(self, request: Request[CallBody], stripe_index: int) -> None:
         context = self._context
@@ -87,9 +83,6 @@ class Handover:
             if own_join is not None and own_join.has_left:
                 self._joins.merge_joins({state.join_id: own_join.mark_left(has_left=False)})
             return
-        for author in (stripe.step_author for stripe in self._stripes):
-            while author.log.entries and author.needs_full_batch and clock.is_due(self._drop_steps_at):
-                author.drop_oldest_step("held_steps_dropped")
         if self._succession is not None and self._succession.is_finished and self._succession.reply is None:
             self._succession, self._retry_at = None, clock.now + clock.failure_retry_s
         is_ready = self._succession is None and self._find_stripe_blocker(is_alone=is_alone) is None

@@ -32,12 +32,7 @@ HANDED_OVER = -1
 _STEP_COUNTER_NAMES = {
     "published_step_count": ("steps_published",),
     "publish_latency_ms": ("step_publish_milliseconds",),
-    "refused_step_count": (
-        "stale_updates_refused",
-        "excessive_updates_refused",
-        "stale_steps_dropped",
-        "held_steps_dropped",
-    ),
+    "refused_step_count": ("stale_updates_refused", "excessive_updates_refused", "stale_steps_dropped"),
     "exposed_step_count": ("exposed_steps",),
 }
 

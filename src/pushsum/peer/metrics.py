@@ -54,7 +54,6 @@ _DESCRIPTIONS = {
     "halves_sent": "Halves of mass and weight sent in push-sum.",
     "handshakes": "Completed TLS handshakes.",
     "has_trained": "1 if the estimate has a published training step of this generation, else 0.",
-    "held_steps_dropped": "Steps that a leave dropped, because they were waiting for a full batch.",
     "incompatible_contact_count": "Addresses that are not dialed, because a peer with another protocol answered there.",
     "incompatible_version": "The highest protocol version of recently met incompatible peers. Absent if there is none.",
     "is_budget_spent": "1 if the budget allows no more updates, else 0.",

@@ -47,8 +47,7 @@ def check_update_retained(core: ShareCore, receipt: Receipt) -> None:
     if core.state.receipts.recent.get(receipt.update_id, receipt).scale == 0:
         raise StaleUpdateError(
             f"the step with update_id {receipt.update_id!r} was dropped, because the swarm trained for over "
-            f"staleness_limit_rounds={core.settings.staleness_limit_rounds} before it could be published, "
-            "or because it still lacked a full batch during a leave"
+            f"staleness_limit_rounds={core.settings.staleness_limit_rounds} before it could be published"
         )
     if receipt.generation != core.state.generation_number:
         raise StaleUpdateError(
