@@ -134,11 +134,14 @@ def test_a_handover_without_a_budget_publishes_a_lone_step_and_counts_it(kind):
     assert counters["exposed_uploads"] == 1
 
 
-@pytest.mark.parametrize(("kind", "expected_phase"), [("suspend", "active"), ("leave", "left")])
-def test_a_handover_with_a_budget_never_exposes_a_lone_step(kind, expected_phase):
-    swarm, _, core, counters = begin_handover_with_step(kind, has_budget=True)
+@pytest.mark.parametrize("kind", ["suspend", "leave"])
+def test_a_handover_with_a_budget_neither_exposes_nor_drops_a_lone_step(kind):
+    swarm, name, core, counters = begin_handover_with_step(kind, has_budget=True)
     swarm.run_rounds(8)
-    assert (core.phase, counters["exposed_uploads"]) == (expected_phase, 0)
+    assert (core.phase, counters["exposed_uploads"]) == ("active", 0)
+    submit_steps(swarm, NAMES.replace(name, ""))
+    wait_until(swarm, lambda: counters["steps_published"] == 2)
+    assert counters["exposed_uploads"] == 0
 
 
 @for_each_budget
