@@ -1,5 +1,6 @@
 """The application's calls on running peers."""
 
+import os
 import shutil
 from dataclasses import replace
 
@@ -128,6 +129,31 @@ def test_restart_in_a_renamed_directory_keeps_the_id(open_peer, tmp_path):
     (tmp_path / "peer").rename(tmp_path / "renamed")
     status = open_peer("renamed").get_status()
     assert (status.peer_id, status.rollback_count) == (peer_id, 0)
+
+
+@pytest.mark.parametrize(
+    "change_metadata",
+    [lambda path: os.chown(path, os.getuid(), os.getgid()), lambda path: path.chmod(0o640), lambda path: path.touch()],
+    ids=["chown", "chmod", "touch"],
+)
+def test_a_change_of_metadata_keeps_the_id(open_peer, tmp_path, change_metadata):
+    with open_peer("peer", 1.0) as peer:
+        peer_id = peer.get_status().peer_id
+    (blob_path,) = (tmp_path / "peer").glob("peer.blob.identity-*")
+    changed_at = blob_path.stat().st_ctime_ns
+    while blob_path.stat().st_ctime_ns == changed_at:
+        for path in (tmp_path / "peer").iterdir():
+            change_metadata(path)
+    status = open_peer("peer").get_status()
+    assert (status.peer_id, status.rollback_count) == (peer_id, 0)
+
+
+def test_a_copy_over_the_same_files_gets_a_new_id(open_peer, tmp_path):
+    """Each file keeps its inode, its content and its modification time."""
+    open_peer("peer", 1.0).close()
+    shutil.copytree(tmp_path / "peer", tmp_path / "backup")
+    shutil.copytree(tmp_path / "backup", tmp_path / "peer", dirs_exist_ok=True)
+    assert open_peer("peer").get_status().rollback_count == 1
 
 
 @pytest.mark.parametrize("pattern", ["*", STATE_NAME])

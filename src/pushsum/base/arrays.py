@@ -43,9 +43,9 @@ def allocate_array(count: int, dtype: DTypeLike) -> Array:
 def _trim_heap() -> None:
     """Return the allocator's free pages, which a mapping cannot reuse. Only glibc needs and has this call."""
     with contextlib.suppress(AttributeError, OSError):
-        _load_libc().malloc_trim(ctypes.c_size_t(0))
+        load_libc().malloc_trim(ctypes.c_size_t(0))
 
 
 @cache
-def _load_libc() -> ctypes.CDLL:
+def load_libc() -> ctypes.CDLL:
     return ctypes.CDLL(None)

@@ -15,6 +15,7 @@ from pushsum.base.descriptors import SpareDescriptors
 from pushsum.base.forking import release_on_fork
 from pushsum.base.private_files import create_private_directory, sync_descriptor, sync_path
 from pushsum.errors import DirectoryInUseError
+from pushsum.storage import file_identity
 
 # "create" makes an empty file, replacing any file of that name.
 OpenMode = Literal["read", "write", "create"]
@@ -34,6 +35,9 @@ class File(Protocol):
         """Write the concatenation of `parts` at `offset`."""
 
     def truncate(self, size: int) -> None: ...
+
+    def mark_original(self) -> None:
+        """Prepare this small file for `FileSystem.get_file_identity`."""
 
     def sync(self) -> None: ...
 
@@ -62,7 +66,8 @@ class FileSystem(Protocol):
     def get_file_identity(self, name: str) -> str:
         """Return a value that differs for any copy of the file, also one that overwrites it.
 
-        For a synced file that is never changed, it survives a restart, power loss and a rename of the directory.
+        For a synced file that is never changed, it survives a restart, power loss and a rename of the directory. After
+        `File.mark_original`, it also survives a change of the file's metadata.
         """
 
     def delete_file(self, name: str) -> None: ...
@@ -101,6 +106,9 @@ class LocalFile:
 
     def truncate(self, size: int) -> None:
         os.ftruncate(self._descriptor, size)
+
+    def mark_original(self) -> None:
+        file_identity.mark_original(self._descriptor)
 
     def sync(self) -> None:
         sync_descriptor(self._descriptor, is_data_only=True)
@@ -160,9 +168,7 @@ class LocalDirectory:
         os.replace(self._path / source_name, self._path / destination_name)
 
     def get_file_identity(self, name: str) -> str:
-        # No copy can set the change time. The device number is omitted, because a reboot can change it.
-        status = os.stat(self._path / name)
-        return f"{status.st_ino:x}-{status.st_ctime_ns:x}"
+        return file_identity.get_file_identity(self._path / name)
 
     def delete_file(self, name: str) -> None:
         os.unlink(self._path / name)

@@ -227,6 +227,9 @@ class Store(Generic[StateT, RecordT]):
             self._append_frame(frames, parts)
             frames.write_file_header()
             self.counters["disk_bytes_written"] += FILE_HEADER_SIZE
+            if not parts:
+                # An empty blob has only its identity.
+                frames.file.mark_original()
             frames.file.sync()
             self.counters["syncs"] += 1
             self._files.rename_file(_TEMPORARY_NAME, name)

@@ -171,6 +171,9 @@ class _SimulatedFile:
         _resize(self._inode.cached, size)
         self._inode.dirty_sectors.add(size // SECTOR_SIZE)
 
+    def mark_original(self) -> None:
+        """The inode number suffices, since none is used twice."""
+
     def sync(self) -> None:
         inode = self._inode
         try:
