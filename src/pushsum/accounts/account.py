@@ -22,6 +22,7 @@ from typing import Annotated
 from pushsum.accounts.increments import decode_increments, encode_increments
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import (
+    RESUMED_ACCOUNT_ID,
     Height,
     Heights,
     Identifier,
@@ -249,12 +250,18 @@ class AccountSet:
         keys = {key for key, each in self.viable_sums.items() if each.manifest.overlaps(manifest)}
         return {key: each.head.height for key, each in self.by_id.items() if not keys.isdisjoint(each.tentative)}
 
-    def decide_tentative_sums(self, account_id: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
-        """Return the keys that the owner of `account_id` must drop, and those that it may make final."""
+    def decide_tentative_sums(
+        self, account_id: int, witnessed_round: float = 0
+    ) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """Return the keys that the owner of `account_id` must drop, and those that it may make final.
+
+        A doubt about `RESUMED_ACCOUNT_ID` is decided if it ends no later than `witnessed_round`.
+        """
         dropped_keys, promoted_keys = [], []
         for key, tentative in self.by_id[account_id].tentative.items():
             # The owner checks each later addition against its own account, so a slot of that is no obstacle.
-            is_decided = self.find_unreached(tentative.header.doubts).keys() <= {account_id}
+            doubts = self.find_unreached(tentative.header.doubts)
+            is_decided = doubts.pop(RESUMED_ACCOUNT_ID, 0) <= witnessed_round and doubts.keys() <= {account_id}
             rivals = (each for other_key, each in self.viable_sums.items() if other_key != key)
             if key not in self.counted_keys:
                 dropped_keys.append(key)

@@ -246,6 +246,12 @@ def list_weight_units(joins: JoinMap) -> list[tuple[JoinId, int]]:
     return [(key, low + (high << 64)) for key, low, high in joins.rows[:, : _WEIGHT_HIGH + 1].tolist()]
 
 
+def sum_weight_units(joins: JoinMap) -> int:
+    # Sums of 32-bit halves cannot overflow.
+    halves = np.ascontiguousarray(joins.rows[:, _WEIGHT_LOW : _WEIGHT_HIGH + 1]).view("<u4")
+    return sum(each << 32 * index for index, each in enumerate(halves.sum(axis=0, dtype=np.uint64).tolist()))
+
+
 def select_members(joins: JoinMap) -> JoinMap:
     return joins.select_rows(joins.rows[:, _VERSIONS] % 2 == 0)
 

@@ -9,7 +9,7 @@ from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, u
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
 from pushsum.accounts.joins import Join, JoinId, decode_joins
 from pushsum.accounts.origins import BranchOrigin, are_compatible
-from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.state import ReplicaState, WitnessWait
 from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.sums import (
     UNKNOWN_ACCOUNT_ID,
@@ -206,6 +206,11 @@ class GenerationStarted:
     model: Array
 
 
+@dataclass(frozen=True, slots=True)
+class WitnessWaitChanged:
+    wait: WitnessWait | None
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -229,6 +234,7 @@ ReplicaRecord = (
     | RemainderSaved
     | StepsCombined
     | EntriesCounted
+    | WitnessWaitChanged
 )
 
 
@@ -271,6 +277,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             _set_accounts(state, index, state.accounts[index].install_account(account))
         case JoinsMerged(data):
             state.merge_joins(decode_joins(data))
+        case WitnessWaitChanged(wait):
+            state.witness_wait = wait
         case PeerIdReplaced(peer_id):
             _replace_peer_id(state, peer_id)
         case GenerationStarted(number, schema, model):

@@ -26,6 +26,16 @@ from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.stripes import Stripe
 
 
+@dataclass(frozen=True, slots=True)
+class WitnessWait:
+    """Began when a restarted peer met a witness that did not confirm it. See `replication/witnesses.py`."""
+
+    # In local time.
+    started_at: float
+    # The youngest account that the peer had at the start of that run.
+    last_account_id: int
+
+
 @dataclass(eq=False)
 class ReplicaState:
     schema: TensorSchema
@@ -47,6 +57,7 @@ class ReplicaState:
     generation_number: int = 0
     # The generation's flat model. It is empty in generation 0, which starts from zeros.
     base: Array = field(default_factory=create_zero_mass)
+    witness_wait: WitnessWait | None = None
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:

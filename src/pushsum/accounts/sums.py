@@ -26,6 +26,9 @@ SignedWeightUnits = Annotated[int, Range(-MAX_UNITS, MAX_UNITS)]
 Heights = dict[Identifier, Height]
 # No account has this id, so a doubt about it is never decided. It marks an entry that another disk may send too.
 UNKNOWN_ACCOUNT_ID = 0
+# Nor this one. It marks an entry of a disk that may have been restored, and its height is a swarm round: the end of the
+# wait for an account in which the original has made that entry final.
+RESUMED_ACCOUNT_ID = 2**63 - 1
 # A smaller mass takes under 1 MB as float64.
 MIN_NARROWED_SIZE = 2**17
 

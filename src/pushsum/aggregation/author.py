@@ -33,6 +33,7 @@ from pushsum.accounts.records import (
 )
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import (
+    RESUMED_ACCOUNT_ID,
     Heights,
     Lane,
     SharedModel,
@@ -43,12 +44,13 @@ from pushsum.accounts.sums import (
     create_zero_mass,
     merge_heights,
 )
-from pushsum.aggregation.collector import SLOT_HEIGHT_COUNT, compute_repeat_interval_s
+from pushsum.aggregation.collector import compute_repeat_interval_s
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Float64Array
 from pushsum.base.weights import to_float
 from pushsum.codec.exact import encode_exact, encode_fixed_point, round_to_grid
 from pushsum.replication.replica import Replica
+from pushsum.replication.witnesses import compute_doubt_end_round
 from pushsum.roster.context import Context
 from pushsum.roster.owners import OwnerTracker
 from pushsum.wire.messages.collections import Collection, UploadKind
@@ -172,7 +174,10 @@ class Author:
             return None
         if accounts is not self._checked_accounts:
             self._check_replica(accounts)
-        self._doubt_resumed_entries(route.heartbeat.account_id)
+        if self._may_be_sent_elsewhere(route.heartbeat.account_id):
+            if self._replica.is_release_pending:
+                return None
+            self._doubt_resumed_entries()
         if route.heartbeat.account_id in accounts.by_id:
             self._round_unshared_model(route.heartbeat.account_id)
         if (selection := self._select_entries(route.heartbeat.account_id)) is None:
@@ -259,13 +264,18 @@ class Author:
             self._undoubted_at = clock.now
         return clock.now < self._undoubted_at + _SHARED_DOUBT_ROUNDS * clock.period_s
 
-    def _doubt_resumed_entries(self, account_id: int) -> None:
-        """If this disk was restored, the original may have sent them to an account that nobody here knows of."""
+    def _may_be_sent_elsewhere(self, account_id: int) -> bool:
+        """Return whether the original of a restored disk may have sent its entries to an account that nobody here has.
+
+        It would have used `account_id` as well, if the disk had that at the start of this run.
+        """
         heights = self._replica.unconfirmed_heights
-        if self._resumed_ids and heights and account_id not in heights:
-            slots = {key: height + SLOT_HEIGHT_COUNT for key, height in heights.items()}
-            self._context.save_record(SlotsAdded(self._stripe.index, self._resumed_ids, slots))
-            self._resumed_ids = ()
+        return bool(self._resumed_ids and heights and account_id not in heights)
+
+    def _doubt_resumed_entries(self) -> None:
+        slots = {RESUMED_ACCOUNT_ID: compute_doubt_end_round(self._context.clock.swarm_round)}
+        self._context.save_record(SlotsAdded(self._stripe.index, self._resumed_ids, slots))
+        self._resumed_ids = ()
 
     def _save_slot(self, collection: Collection, entries: tuple[Entry, ...]) -> bool:
         # An entry that has changed since the MemberReply may have a doubt that the sum would lack.

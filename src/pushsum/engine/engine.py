@@ -308,6 +308,8 @@ class Engine:
         self._context.clock.schedule(self._context.clock.now)
 
     def find_handover_blocker(self) -> str | None:
+        if self._handover.goal is Goal.LEAVE and self._witnesses.is_release_pending:
+            return "it has yet to pass on the accounts of its earlier runs"
         return self._handover.find_blocker(is_alone=self.is_alone)
 
     def handle_connected(self, connection: Connection) -> None:
@@ -364,7 +366,7 @@ class Engine:
                 self._pace.record_download(*download)
             stripe.tracker.advance(failure_s)
             stripe.uploader.remove_expired_uploads()
-        self._witnesses.advance(is_alone=is_alone)
+        self._witnesses.advance(is_alone=is_alone, is_leaving=self._handover.goal is Goal.LEAVE)
         if self.needs_new_id:
             return
         capability = self._find_capability(is_reachable)
@@ -397,6 +399,7 @@ class Engine:
             self._witnesses.is_confirmed,
             has_stalled,
             self._model_digest,
+            self._witnesses.is_overdue,
         )
         self._reporter.advance(profile, self._joins.digest)
         calls.advance()
@@ -423,7 +426,9 @@ class Engine:
         for stripe, poll_filter in zip(self._stripes, self._offer_filters, strict=True):
             self._advance_ownership(stripe, situation)
             # Beside the saved state, this is all that an author's offer depends on.
-            inputs = offerer, is_training, stripe.tracker.route, stripe.replica.synced_at, stripe.replica.is_catching_up
+            replica = stripe.replica
+            replica_inputs = replica.synced_at, replica.is_catching_up, replica.is_release_pending
+            inputs = offerer, is_training, stripe.tracker.route, replica_inputs
             poll_filter.poll_if_changed((self._record_count, inputs), self._route_offers, stripe, offerer, situation)
         is_ready_to_stop = self._handover.goal is not Goal.RUN and self.find_handover_blocker() is None
         for offer in self.metrics.advance(offerer, is_alone=situation.is_alone, is_ready_to_stop=is_ready_to_stop):

@@ -17,7 +17,7 @@ from weakref import ref
 
 from pushsum.accounts.account import AccountSet, Block, Head
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.sums import Heights, Lane, Sum, encode_mass, encode_values
+from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base import tuning
@@ -116,8 +116,9 @@ class Ownership:
         self._heartbeat_at, self._repeat_count = -math.inf, 0
         # The last neighbor that has not answered a transfer in time, and until when it is no successor.
         self._silent: tuple[int, float] = 0, -math.inf
-        # The replica whose tentative sums were last decided.
+        # The replica whose tentative sums were last decided, and what else that decision depends on.
         self._decided_accounts: ref[AccountSet] | None = None
+        self._decided_inputs: tuple[int, bool] | None = None
         # The accounts and heights of the last transfer, and the time until which a stop waits for it to spread.
         self._transferred: tuple[Heights, float] = {}, -math.inf
 
@@ -308,8 +309,11 @@ class Ownership:
             total, data = Sum(total.header), b"" if has_values else encode_values(shared.values)
         # Retries share a sum only if they doubt the same accounts, since they are then decided together.
         doubted_ids, own_sums = total.header.doubts.keys(), accounts.by_id[collection.account_id].tentative
-        dropped_keys, promoted_keys = accounts.decide_tentative_sums(collection.account_id)
+        dropped_keys, promoted_keys = self._replica.decide_tentative_sums(collection.account_id)
         keys = [key for key, each in own_sums.items() if each.header.doubts.keys() == doubted_ids]
+        # A later end of the doubt about resumed entries must not postpone an earlier one.
+        end_round = total.header.doubts.get(RESUMED_ACCOUNT_ID)
+        keys = [each for each in keys if own_sums[each].header.doubts.get(RESUMED_ACCOUNT_ID) == end_round]
         # Joins share none with updates, whose replacement would take their weight out of the divisor.
         keys = [each for each in keys if bool(own_sums[each].header.weight_units) == bool(total.header.weight_units)]
         # A held batch has members without doubts, which a void or a replacement of another batch must not affect.
@@ -327,12 +331,14 @@ class Ownership:
         """Write a block if there are accounts to absorb, tentative sums to decide, or a remainder to return."""
         if self.remainders.must_return(account_id, has_changed=ref(self._replica.accounts) != self._decided_accounts):
             self._write_block(account_id)
-        accounts = self._replica.accounts
-        while ref(accounts) != self._decided_accounts:
-            self._decided_accounts = ref(accounts)
-            if len(self.owned_ids) > 1 or any(accounts.decide_tentative_sums(account_id)):
-                self._write_block(account_id, absorbed_ids=[each for each in self.owned_ids if each != account_id])
-                accounts = self._replica.accounts
+        replica = self._replica
+        if len(owned_ids := self.owned_ids) > 1:
+            self._write_block(account_id, absorbed_ids=[each for each in owned_ids if each != account_id])
+        inputs = replica.witnessed_round, replica.is_catching_up
+        while (ref(replica.accounts), inputs) != (self._decided_accounts, self._decided_inputs):
+            self._decided_accounts, self._decided_inputs = ref(replica.accounts), inputs
+            if any(replica.decide_tentative_sums(account_id)):
+                self._write_block(account_id)
 
     def _write_block(
         self,
@@ -359,7 +365,7 @@ class Ownership:
             head, header, data = self.remainders.encode_block(head, added)
         else:
             header, data = added.header, encode_mass(added.mass, self._stripe.bounds) if data is None else data
-        dropped_keys, promoted_keys = accounts.decide_tentative_sums(account_id) if previous else ((), ())
+        dropped_keys, promoted_keys = self._replica.decide_tentative_sums(account_id) if previous else ((), ())
         block = Block(head, parent_id, absorbed, dropped_keys, promoted_keys, header, tentative_key, lane)
         first_index = self.own_blocks.find_first_uncounted()
         self._replica.save_own_block(block, data)

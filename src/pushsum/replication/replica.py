@@ -71,8 +71,12 @@ class Replica:
         # A neighbor's version at a heartbeat, and the time of that. The replica is as recent once it has reached it.
         self._goal: tuple[Version, float] | None = None
         self.synced_at: float | None = None
-        # The heights at the start of this run, until `Witnesses` has confirmed that no account has grown unseen.
+        # `Witnesses` sets the next three. The heights at this run's start, of accounts that may have grown unseen.
         self.unconfirmed_heights = self.accounts.heights
+        # Whether those become usable within about a round.
+        self.is_release_pending = False
+        # A swarm round after which this replica has caught up with its neighbors.
+        self.witnessed_round = 0
 
     @property
     def accounts(self) -> AccountSet:
@@ -111,6 +115,11 @@ class Replica:
         for key, height in unreplicated.heads.items():
             if version.heads.get(key, 0) >= height or version.heads == self.progress.heads:
                 self._context.write(StepBlockReplicated(index), False)
+
+    def decide_tentative_sums(self, account_id: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
+        """A resumed entry stays in doubt only while some account is not absorbed, which its original may have used."""
+        has_one_account = len(self.accounts.by_id) == 1 and not self.is_catching_up
+        return self.accounts.decide_tentative_sums(account_id, math.inf if has_one_account else self.witnessed_round)
 
     def save_own_block(self, block: Block, data: bytes) -> None:
         previous = self.accounts.by_id.get(block.head.account_id)

@@ -55,6 +55,8 @@ class Profile:
     has_stalled: bool = False
     # Of the model with which it has joined, or 0 if that was already final or rounded at the start of this run.
     model_digest: Identifier = 0
+    # See `replication/witnesses.py`.
+    is_overdue: bool = False
 
 
 @dataclass(frozen=True, slots=True)
