@@ -91,6 +91,8 @@ class Block:
     lane: Lane = Lane.UPDATE
     # Further rows of `added.manifest`, relative to the account's final manifest. See `AccountSet.expand_block`.
     increments: bytes = b""
+    # The last block of each account in `absorbed`. Both sides of a fork can have the same height.
+    absorbed_block_ids: tuple[Identifier, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -106,6 +108,11 @@ class AccountHeader:
     @property
     def payload_count(self) -> int:
         return 1 + 2 * (1 + len(self.tentative))
+
+    def build_empty_account(self) -> "Account":
+        """Return the account without its masses."""
+        tentative = {key: Sum(each) for key, each in self.tentative.items()}
+        return Account(self.head, Sum(self.final), tentative, self.absorbed_ids)
 
     def attach_payloads(self, payloads: Sequence[Buffer], bounds: Bounds) -> "Account":
         if len(payloads) != self.payload_count:
@@ -274,6 +281,31 @@ class AccountSet:
         account_id, heights = block.head.account_id, self.heights
         is_next = heights.get(account_id, 0) == block.head.height - 1 and account_id not in self.absorbed_ids
         return is_next and all(key != account_id and heights.get(key) == each for key, each in block.absorbed.items())
+
+    def check_absorbed_accounts(self, block: Block) -> None:
+        """Raise AccountForkError if `block` absorbs an account of which this replica has other or later blocks."""
+        for (key, height), block_id in zip(block.absorbed.items(), block.absorbed_block_ids, strict=False):
+            head = self.by_id[key].head if key in self.by_id else None
+            if head is not None and head.height >= height and head.block_id != block_id:
+                raise AccountForkError(f"height {height} of account {key:x} is absorbed without this peer's blocks")
+
+    def find_containing_account(self, header: AccountHeader) -> Account | None:
+        """Return an account that has all final entries of `header` and more, but that `header` would replace."""
+        rival, replaced_ids = header.build_empty_account(), {header.head.account_id, *header.absorbed_ids}
+        for key, account in self.by_id.items():
+            if key in replaced_ids or (header.absorbed_ids and _is_superseded(account, rival)):
+                own, other = account.final.manifest, header.final.manifest
+                is_lighter = account.final.header.weight_units < header.final.weight_units
+                if own != other and own | other == own and not is_lighter:
+                    return account
+        return None
+
+    def rename_account(self, account_id: int, new_id: int) -> "AccountSet":
+        """Return the replica in which the new account `new_id`, of the same owner, has absorbed `account_id`."""
+        old = self.by_id[account_id]
+        head = replace(old.head, account_id=new_id, height=1)
+        others = {key: each for key, each in self.by_id.items() if key != account_id}
+        return AccountSet(others | {new_id: replace(old, head=head, absorbed_ids=(*old.absorbed_ids, account_id))})
 
     def compress_block(self, block: Block) -> Block:
         """Return the form in which the next block of an account is saved and sent."""

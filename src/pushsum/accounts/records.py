@@ -211,6 +211,15 @@ class WitnessWaitChanged:
     wait: WitnessWait | None
 
 
+@dataclass(frozen=True, slots=True)
+class AccountRenamed:
+    """This side of a fork has all entries of the other and more. Under `new_id`, it replaces that on every peer."""
+
+    stripe_index: int
+    account_id: int
+    new_id: int
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -235,6 +244,7 @@ ReplicaRecord = (
     | StepsCombined
     | EntriesCounted
     | WitnessWaitChanged
+    | AccountRenamed
 )
 
 
@@ -275,6 +285,10 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
         case AccountInstalled(index, header, masses):
             account = header.attach_payloads(masses, state.stripes[index].bounds)
             _set_accounts(state, index, state.accounts[index].install_account(account))
+        case AccountRenamed(index, account_id, new_id):
+            if account_id in (log := state.logs[index]).unreplicated:
+                state.logs[index] = replace(log, unreplicated=log.unreplicated | {new_id: 1})
+            _set_accounts(state, index, state.accounts[index].rename_account(account_id, new_id))
         case JoinsMerged(data):
             state.merge_joins(decode_joins(data))
         case WitnessWaitChanged(wait):

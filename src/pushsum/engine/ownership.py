@@ -252,7 +252,9 @@ class Ownership:
         if situation.capability is Capability.SLOW and has_faster_neighbor and not owned_ids:
             return
         if not owned_ids:
-            age_rank = min(max(1, clock.swarm_round), 2 ** (63 - _RANDOM_ID_BIT_COUNT) - 1)
+            # A crash can set the swarm round back.
+            known_rank = max(self._replica.accounts.by_id, default=0) >> _RANDOM_ID_BIT_COUNT
+            age_rank = min(max(known_rank + 1, clock.swarm_round), 2 ** (63 - _RANDOM_ID_BIT_COUNT) - 1)
             self._open_account(
                 age_rank << _RANDOM_ID_BIT_COUNT | context.rng.getrandbits(_RANDOM_ID_BIT_COUNT), situation
             )
@@ -367,6 +369,7 @@ class Ownership:
             header, data = added.header, encode_mass(added.mass, self._stripe.bounds) if data is None else data
         dropped_keys, promoted_keys = self._replica.decide_tentative_sums(account_id) if previous else ((), ())
         block = Block(head, parent_id, absorbed, dropped_keys, promoted_keys, header, tentative_key, lane)
+        block = replace(block, absorbed_block_ids=tuple(accounts.by_id[key].head.block_id for key in absorbed))
         first_index = self.own_blocks.find_first_uncounted()
         self._replica.save_own_block(block, data)
         self.own_blocks.add_block(account_id, head.height, first_index)

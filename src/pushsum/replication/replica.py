@@ -11,11 +11,12 @@ from collections.abc import Iterable, Iterator
 from itertools import islice
 from weakref import ref
 
-from pushsum.accounts.account import AccountForkError, AccountSet, Block
+from pushsum.accounts.account import AccountForkError, AccountHeader, AccountSet, Block
 from pushsum.accounts.branches import BranchHead, BranchHeader, ChainTotal, Progress, StepBlock
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.records import (
     AccountInstalled,
+    AccountRenamed,
     BlockApplied,
     BlockReplicated,
     BranchInstalled,
@@ -303,19 +304,28 @@ class Replica:
                 self._context.counters["branches_received"] += 1
         for block in reply.blocks:
             data = next(remaining)
+            self.accounts.check_absorbed_accounts(block)
             if self.accounts.can_apply(block):
                 self._save_block(block, data)
                 self._context.counters["blocks_received"] += 1
         for header in reply.accounts:
-            masses = tuple(islice(remaining, header.payload_count))
-            if self.accounts.find_unreached({header.head.account_id: header.head.height}):
-                previous = self.accounts.final_header.manifest
-                self._context.save_record(AccountInstalled(self._stripe.index, header, masses))
-                if (manifest := self.accounts.final_header.manifest) | previous != manifest:
-                    self._report_fork(
-                        f"height {header.head.height} of account {header.head.account_id:x} lacks final entries"
-                    )
-                self._context.counters["accounts_received"] += 1
+            self._install_account(header, tuple(islice(remaining, header.payload_count)))
+
+    def _install_account(self, header: AccountHeader, masses: tuple[bytes, ...]) -> None:
+        head, index, previous = header.head, self._stripe.index, self.accounts.final_header.manifest
+        if not self.accounts.find_unreached({head.account_id: head.height}):
+            return
+        evidence = f"height {head.height} of account {head.account_id:x} lacks final entries"
+        if (account := self.accounts.find_containing_account(header)) is not None:
+            # The lower id wins a tie. All peers with the same block choose the same one.
+            new_id = 1 + account.head.block_id % max(1, min(account.head.account_id, head.account_id) - 1)
+            self._context.save_record(AccountRenamed(index, account.head.account_id, new_id))
+            self._report_fork(f"{evidence}, so this peer's side is kept")
+            return
+        self._context.save_record(AccountInstalled(index, header, masses))
+        if (manifest := self.accounts.final_header.manifest) | previous != manifest:
+            self._report_fork(evidence)
+        self._context.counters["accounts_received"] += 1
 
     def _compute_origin_digest(self) -> int:
         return compute_model_digest(self._context.state.compute_origin(self._stripe.index).data)
