@@ -14,6 +14,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 |---|---|---|
 | Protocol | [Labelled shares](labelled-shares.md) | Why does an author keep its updates, and every sum have a manifest? |
 | | [Both cores compared](cores-compared.md) | What is better and what is worse than in 0.4, on real processes? |
+| | [Witnesses](witnesses.md) | When may a restarted owner use its accounts, if most peers sleep? |
 | | [Label gaps](label-gaps.md) | How do two copies of a disk keep their updates apart without a clock? |
 | | [The open bugs of 0.4](open-bugs-after-labelled-shares.md) | Which test closes each, or why does it remain? |
 | | [Steps as branches](steps-as-branches.md) | How do training steps count, and two sides of a partition merge? |
