@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.training.interruption import CallInterruptedError, Waiter
-from tests.protocol.support import restart_peer
+from tests.protocol.support import add_peer, restart_peer
 from tests.training.simulated_peer import Phone, create_swarm
 
 
@@ -90,12 +90,15 @@ def test_a_load_under_deferred_progress_is_no_further_interval(monkeypatch):
     swarm = create_swarm("abc", small_batch_policy="hold", min_aggregation_count=3)
     phone, step = Phone(monkeypatch, swarm, "a", mix_timeout_rounds=0), np.random.default_rng(0).normal(size=8) / 100
     phone.take_steps(2, step)
-    assert phone.trainer.counters["deferred_updates"] == 1
-    # The estimate grows, so that the load rounds the progress. The batch then publishes the first step.
+    # A join changes the estimate while the first step waits for a batch. Loading that rounds the deferred progress.
+    add_peer(swarm, "d", 1000.0)
+    swarm.run_rounds(5)
+    phone.trainer._load_latest_estimate()
+    assert phone.trainer.counters["deferred_updates"] == 1 and phone.model["w"][0] > 100
     for name in "bc":
-        Phone(monkeypatch, swarm, name).take_steps(1, 100.0)
-    swarm.run_rounds(10)
-    phone.trainer.synchronize()
+        Phone(monkeypatch, swarm, name).take_steps(1)
+    swarm.run_rounds(5)
+    phone.trainer._load_latest_estimate()
     assert phone.updates[1][0]["w"] == pytest.approx(step)
 
 

@@ -35,8 +35,7 @@ class PeerMonitor:
         self._waiter = waiter
         self._counters = counters
         self.metrics = MetricBuffer(peer, waiter)
-        # This trainer's last step, until another disk has it. A peer that is cut off may still publish it alone.
-        self.pending_step: SavedStep | None = None
+        self._last_step: SavedStep | None = None
         # The steps, also of earlier trainers, that are not known to be on another disk, lent or dropped.
         self.open_step_ids: list[str] = []
         # The rounds in which the peer has mixed while it had an unpublished step. They do not make progress stale.
@@ -49,6 +48,12 @@ class PeerMonitor:
         self._last_update_index = self.status.update_count
         self.estimate = waiter.run_call(peer.get_estimate)
         self._estimate_mix_time, self._estimate_update_index = self._mix_time, self._released_index
+
+    @property
+    def pending_step(self) -> SavedStep | None:
+        """This trainer's last step, until another disk has it. A peer that is cut off may still publish it alone."""
+        step = self._last_step
+        return step if step and step.receipt.update_id in self.open_step_ids else None
 
     @property
     def is_alone(self) -> bool:
@@ -108,8 +113,8 @@ class PeerMonitor:
 
     def record_step(self, delta: Tensors, receipt: Receipt) -> None:
         if receipt.generation == self.estimate.generation:
-            self.open_step_ids.append(receipt.update_id)
-            self.pending_step, self._last_update_index = SavedStep(delta, receipt), receipt.update_index
+            self.open_step_ids = list(dict.fromkeys([*self.open_step_ids, receipt.update_id]))
+            self._last_step, self._last_update_index = SavedStep(delta, receipt), receipt.update_index
 
     def refresh_state(self, *, must_read_estimate: bool = False, estimate: Estimate | None = None) -> None:
         """Read the status, and the estimate if it has changed and the caller has not just read it."""
@@ -119,7 +124,7 @@ class PeerMonitor:
         status = self.status
         if is_replaced := status.update_count < max(previous.update_count, self._last_update_index):
             # An empty or restored disk never publishes the steps that it lacks.
-            self.pending_step, self._last_update_index = None, status.update_count
+            self._last_step, self._last_update_index = None, status.update_count
         has_mixed = self._mix_time - self._estimate_mix_time > _MIN_READ_INTERVAL_ROUNDS * status.round_period_s
         has_changed = (
             is_replaced
@@ -132,7 +137,7 @@ class PeerMonitor:
         )
         if estimate or has_changed or must_read_estimate:
             self._record_estimate(estimate or self._waiter.run_call(self._peer.get_estimate))
-        if len(self.open_step_ids) > self.has_unpublished_step:
+        if self.open_step_ids and not (self.has_unpublished_step and len(self.open_step_ids) == 1):
             self._check_receipts()
         if self.can_submit:
             self._has_timed_out = False
@@ -225,7 +230,7 @@ class PeerMonitor:
                 estimate.generation, *(TensorSchema.from_tensors(each.tensors) for each in (estimate, previous))
             )
             self._counters.update(["stale_updates"] * len(self.open_step_ids))
-            self.pending_step, self.open_step_ids, self._last_update_index = None, [], 0
+            self.open_step_ids, self._last_update_index = [], 0
         # A longer gap between two estimates is an absence.
         round_count = estimate.round_index - previous.round_index
         if self.has_unpublished_step and 0 < round_count <= status.staleness_limit_rounds / 2:
@@ -249,5 +254,4 @@ class PeerMonitor:
                 elif not (receipt.is_final or is_last_member or is_lent):
                     return
             self.open_step_ids.remove(update_id)
-            if self.pending_step and self.pending_step.receipt.update_id == update_id:
-                self.pending_step = None
+        self._last_step = None
