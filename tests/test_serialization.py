@@ -38,7 +38,7 @@ MEMBER_NAMES = {
         ContributionAdded EntrySealed SlotsAdded EntryAdded BlockApplied BlockReplicated AccountInstalled
         JoinsMerged PeerIdReplaced JoinAdopted GenerationStarted StepSaved StepDropped StepBlockApplied
         StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved
-        StepsCombined
+        StepsUploaded
         EntriesCounted""",
 }
 VALIDATED_VALUES = {

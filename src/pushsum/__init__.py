@@ -15,6 +15,7 @@ from pushsum.errors import (
     PeerUnavailableError,
     PushsumError,
     StaleUpdateError,
+    StepQueueFullError,
     StorageError,
     UpdateConflictError,
 )
@@ -104,6 +105,7 @@ __all__ = [
     "PeerUnavailableError",
     "PushsumError",
     "StaleUpdateError",
+    "StepQueueFullError",
     "StorageError",
     "UpdateConflictError",
 ]

@@ -43,6 +43,10 @@ class BudgetError(PeerStateError):
     """The peer takes no updates until its budget has released more bytes. Nothing was saved."""
 
 
+class StepQueueFullError(PeerStateError):
+    """The peer takes no further step until it has published one of its pending steps. Nothing was saved."""
+
+
 class PeerTimeoutError(PushsumError, TimeoutError):
     """The call did not finish within `timeout_s`. The peer and its disk are intact."""
 

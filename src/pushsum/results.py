@@ -21,8 +21,8 @@ class Estimate:
 class Receipt:
     """Proof that an update is on disk. The peer's contribution grew by `scale * delta`.
 
-    `scale` and `is_final` change as the update spreads, and `get_receipt` has their present values. All receipts of one
-    update are equal.
+    `scale`, `is_scale_exact` and `is_final` change as the update spreads, and `get_receipt` has their present values.
+    All receipts of one update are equal.
     """
 
     update_id: str
@@ -35,6 +35,8 @@ class Receipt:
     digest: str
     # The update counts only until the swarm leaves this generation.
     generation: int = 0
+    # False while `scale` is an estimate: until a step is published or dropped, or for good after some faults.
+    is_scale_exact: bool = field(default=True, compare=False)
     # Whether the update stays in the average even if this peer's disk is destroyed.
     is_final: bool = field(default=False, compare=False, metadata={"is_serialized": False})
 
@@ -131,7 +133,8 @@ class Status:
     # Whether the estimate has a published step of this generation. From then on, no joined model counts.
     has_trained: bool = False
     budget_remaining_download_bytes: int | None = None
-    # While a step is lent to a batch of slow trainers, the last update that is published or lent. Otherwise 0.
+    # While the next step need not wait for an unpublished one, the last update for which it need not. Otherwise 0.
+    # That step is lent to a batch of slow trainers, or is published in some stripes and lacks a full batch in others.
     lent_update_index: int = 0
     # How often, over all stripes, a model that was trained from another initial model has replaced the estimate.
     origin_change_count: int = 0

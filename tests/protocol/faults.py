@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.core.audit import build_join_report, compute_running_audit
+from pushsum.progress.step_writer import StepWriter
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.handover import SuccessorRequest
@@ -132,3 +133,15 @@ def begin_unconfirmed_leave(swarm, name, timeout_s=np.inf):
     wait_until(swarm, find_successor)
     swarm.network.intercept = None
     return find_successor()
+
+
+def ignore_step_offers(monkeypatch):
+    """Return a set. The owners of the stripes whose indexes are in it ignore all offers of steps."""
+    stripe_indexes, handle_offer = set(), StepWriter.handle_offer
+
+    def filter_offer(writer, offer):
+        if offer.stripe_index not in stripe_indexes:
+            handle_offer(writer, offer)
+
+    monkeypatch.setattr(StepWriter, "handle_offer", filter_offer)
+    return stripe_indexes

@@ -198,7 +198,7 @@ class StepChecker:
             case StepSaved():
                 stripe.record_step(self._submitted_step, record.entry, state)
             case StepDropped():
-                stripe.record_drop(state.step_logs[index].entries[0])
+                stripe.record_drop(state.step_logs[index].find_entry(record.update_index))
             case StepBlockApplied(is_own=True):
                 stripe.record_block(record.block.expand_manifest(state.progress[index].manifest))
             case BranchInstalled(header=header) if not header.manifest:

@@ -3,6 +3,7 @@
 import pytest
 
 from pushsum.base.phases import Throttle
+from tests.protocol.faults import ignore_step_offers
 from tests.training.fleet import STALENESS_LIMIT_ROUNDS
 from tests.training.simulated_peer import SimulatedThread, join_threads, sleep_rounds
 
@@ -120,3 +121,35 @@ def test_suspend_does_not_extend_its_wait_for_a_batch(held_fleet, monkeypatch):
     phone.model["w"] += 0.1
     assert not phone.trainer.suspend(8 * swarm.period_s)
     assert timeouts_s[0] > 3.5 * swarm.period_s
+
+
+@pytest.mark.parametrize("round_count", [12, 4])
+def test_trainers_whose_steps_lack_different_stripes_fill_a_batch(create_fleet, monkeypatch, round_count):
+    """Each stripe has two offers and needs three. `round_count` is the length of a run."""
+    fleet = create_fleet(phone_count=5, small_batch_policy="hold", min_aggregation_count=3)
+    swarm, ignored = fleet.swarm, ignore_step_offers(monkeypatch)
+    first_names, shared_name, second_names = fleet.names[:2], fleet.names[2], fleet.names[3:]
+    for ignored_index, names in ((1, [*first_names, shared_name]), (0, second_names)):
+        ignored.add(ignored_index)
+        for name in names:
+            fleet.phones[name].take_steps(1)
+        swarm.run_rounds(6)
+        fleet.stop_phones(*names)
+        swarm.run_rounds(6)
+        ignored.clear()
+        if shared_name in names:
+            fleet.start_phone(shared_name)
+    fleet.stop_phones()
+    names = first_names + second_names
+    assert [sum(len(log.entries) for log in swarm.devices[name].state.replica.step_logs) for name in names] == [1] * 4
+    for _ in range(12 // round_count):
+        phones = [fleet.start_phone(name) for name in names]
+        threads = [phone.start_training(10, round_count) for phone in phones]
+        swarm.run_rounds(round_count)
+        for phone in phones:
+            phone.trainer.interrupt()
+        join_threads(swarm, threads)
+        published_indexes = [swarm.devices[name].get_status().mixed_update_index for name in names]
+        fleet.stop_phones()
+    assert min(published_indexes) >= 2
+    assert min(fleet.checker.batch_sizes) >= 3

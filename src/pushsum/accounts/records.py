@@ -153,14 +153,15 @@ class StepSaved:
 
 @dataclass(frozen=True, slots=True)
 class StepDropped:
-    """The oldest step is stale."""
+    """The stripe gives up the step `update_index`, or what it has not published of it."""
 
     stripe_index: int
+    update_index: int = 0
 
 
 @dataclass(frozen=True, slots=True)
-class StepsCombined:
-    """The steps with the labels of `entry_id` go into one upload."""
+class StepsUploaded:
+    """An upload of any stripe has the steps with the labels of `entry_id`, which can no longer become stale."""
 
     stripe_index: int
     entry_id: EntryId
@@ -241,7 +242,7 @@ ReplicaRecord = (
     | AdoptionAdded
     | StepLent
     | RemainderSaved
-    | StepsCombined
+    | StepsUploaded
     | EntriesCounted
     | WitnessWaitChanged
     | AccountRenamed
@@ -309,7 +310,7 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
 def _apply_step_record(
     state: ReplicaState,
     record: StepSaved
-    | StepsCombined
+    | StepsUploaded
     | StepDropped
     | StepLent
     | StepBlockApplied
@@ -320,11 +321,11 @@ def _apply_step_record(
     stripe, log, progress = state.stripes[index], state.step_logs[index], state.progress[index]
     match record:
         case StepSaved():
-            state.step_logs[index] = log.add_entry(record.entry, stripe.bounds)
-        case StepsCombined(_, entry_id):
-            state.step_logs[index] = log.mark_combined(entry_id.author_id, entry_id.start, entry_id.stop)
-        case StepDropped():
-            state.step_logs[index] = log.drop_oldest(progress.manifest)
+            state.step_logs[index] = log.add_entry(record.entry)
+        case StepsUploaded(_, entry_id):
+            state.step_logs[index] = log.mark_uploaded(entry_id.author_id, entry_id.start, entry_id.stop)
+        case StepDropped(_, update_index):
+            state.step_logs[index] = log.drop_step(update_index, state.peer_id)
         case StepLent():
             state.step_logs[index] = log.lend_oldest()
         case StepBlockReplicated():
@@ -339,10 +340,6 @@ def _apply_step_record(
                 previous, progress = progress, progress.apply_block(block, mass, projector, row_weights)
                 added = block.expand_manifest(previous.find_parent(block).header.manifest).manifest
                 state.step_logs[index] = log.keep_unsent_rows(state.peer_id, added, projector, stripe.bounds)
-            if log.dropped:
-                added = block.expand_manifest(state.progress[index].find_parent(block).header.manifest).manifest
-                manifest = progress.branches[block.head.chain_id].header.manifest
-                state.step_logs[index] = state.step_logs[index].revise_dropped(added, manifest, block.divisor)
             divisors = {entry.stop: block.divisor for entry in log.entries}
             _set_progress(state, index, progress, block.head.chain_id, divisors, is_own=is_own)
         case BranchInstalled(_, header, data, divisors):
@@ -353,10 +350,6 @@ def _apply_step_record(
             # It does not show which rows of the remainder went with a step, and none may be sent twice.
             if installed.count_labels(state.peer_id) > progress.count_labels(state.peer_id):
                 state.step_logs[index] = replace(log, remainder=create_zero_mass())
-            # The divisor of the branch's last block stands in for that of a dropped step.
-            state.step_logs[index] = state.step_logs[index].revise_dropped(
-                header.manifest, header.manifest, header.divisor
-            )
             _set_progress(state, index, installed, header.head.chain_id, divisors)
 
 
@@ -371,7 +364,7 @@ def _set_progress(
 ) -> None:
     """Replace the stripe's progress, whose branch `chain_id` is new."""
     header, log = progress.branches[chain_id].header, state.step_logs[index]
-    if not are_compatible(_find_origin(state, index), progress.origin):
+    if not _continues_model(state, index, progress):
         log = log.record_origin_change()
     state.progress[index] = progress
     state.is_forked |= header.manifest.get_stop(state.peer_id) > log.issued_label
@@ -384,11 +377,13 @@ def _set_progress(
     state.logs[index] = state.logs[index].drop_join_remainder()
 
 
-def _find_origin(state: ReplicaState, index: int) -> BranchOrigin | None:
-    """Return the origin of the model that the stripe serves, which until it has a branch is that model itself."""
-    if state.progress[index].branches:
-        return state.progress[index].origin
-    return BranchOrigin.from_values(state.compute_origin(index, state.find_provisional_total(index)))
+def _continues_model(state: ReplicaState, index: int, progress: Progress) -> bool:
+    """Return whether steps on the model that the stripe serves apply to `progress` too."""
+    if state.progress[index].branches or progress.merged is None:
+        return are_compatible(state.progress[index].origin, progress.origin)
+    # A peer may have joined with the swarm's initial model, or with its trained one.
+    own = BranchOrigin.from_values(state.compute_origin(index, state.find_provisional_total(index)))
+    return are_compatible(own, progress.origin) or are_compatible(own, BranchOrigin.from_values(progress.merged.values))
 
 
 def _add_contribution(state: ReplicaState, record: ContributionAdded) -> None:

@@ -1,9 +1,9 @@
 """The training steps that an author keeps for one stripe, until its replica has them.
 
+A saved step never changes. It can become stale only until its first upload in any stripe, so a stale step is in no sum.
 An upload starts at the stop that the replica has, so a dropped step leaves no gap, and an author's labels in a branch
 are one range. Only a step that is lent to a batch of slow trainers can be published after later ones.
 In pairs, a block can have only a part of an entry. The entry then stays, and its rest precedes all later steps.
-A dropped step may still be in a sum, or in a branch behind a partition, so the log keeps its labels for its receipt.
 """
 
 from dataclasses import dataclass, field, replace
@@ -14,16 +14,15 @@ import numpy as np
 from pushsum.accounts.author_log import IndexRange, Label, unite_ranges
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part, find_author_parts
-from pushsum.accounts.sums import Heights, add_masses, compact_mass, create_zero_mass, decode_mass, encode_mass
+from pushsum.accounts.sums import Heights, compact_mass, create_zero_mass, decode_mass
 from pushsum.base.arrays import Array, Bounds
 from pushsum.compression.projection import Projector
 from pushsum.tensors.arithmetic import round_to_float32
 
-# Later steps are added to the last entry, which is not uploaded while the log is full. An entry of an earlier
-# peer id stays as it is, since another copy of the disk may publish it.
-MAX_STEP_ENTRY_COUNT = 4
-_MAX_OUTCOME_COUNT = 64
-_MAX_DROPPED_COUNT = 2 * MAX_STEP_ENTRY_COUNT
+# Each takes memory and disk space until all stripes have published it.
+MAX_PENDING_STEP_COUNT = 64
+# One stripe can publish all pending steps before another does, and as many can be dropped meanwhile.
+_MAX_OUTCOME_COUNT = 2 * MAX_PENDING_STEP_COUNT
 # After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
 MAX_REMAINDER_AGE_BLOCKS = 64
 # Once the divisor falls, a remainder moves the model at most this many times as far as it would have in its own blocks.
@@ -37,6 +36,7 @@ class StepEntry:
     weight_units: int
     # The encoded product of the step and its weight.
     data: bytes
+    # Only disk format 3 has added several steps to one entry.
     update_indexes: IndexRange
     # `Progress.block_count` and the local time when it was saved.
     base_block_count: int
@@ -47,7 +47,7 @@ class StepEntry:
     peaks: tuple[float, ...] = ()
     # The fraction of it that the replica has, and the factor of its mass in the progress so far.
     published_fraction: float = 0.0
-    # It is None if a whole branch has had the step, whose divisor its source no longer knew.
+    # It is None if the divisor of a block with the step is unknown.
     factor: float | None = 0.0
     # The stop of the author's previous step.
     start: Label = 0
@@ -57,9 +57,9 @@ class StepEntry:
     is_lent: bool = False
     # Its origin is incompatible with the replica's present one, so it is dropped like a stale step.
     has_other_origin: bool = False
-    # The greatest stop of an upload that has had it together with later entries, or 0.
-    upload_stop: Label = 0
-    # Once it is dropped, the stop of those of its steps that a copy of the disk has published, or 0.
+    # Nonzero once any stripe has uploaded it: the stop of that upload.
+    upload_stop: Label = field(default=0, compare=False)
+    # Only disk format 3 has used it.
     prefix_stop: Label = 0
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
@@ -113,27 +113,27 @@ class StepLog:
     last_step_block_count: int = 0
     # How often a branch with an incompatible origin has replaced the stripe's model.
     origin_change_count: int = 0
-    # The latest entries that were dropped before a branch had them whole, without their values.
+    # Only disk format 3 has used it.
     dropped: tuple[StepEntry, ...] = ()
+    # The latest steps that were dropped although an upload of them may still count.
+    uncertain_indexes: tuple[int, ...] = ()
 
-    def add_entry(self, entry: StepEntry, bounds: Bounds) -> "StepLog":
-        entries, entry = self.entries, replace(entry, start=self.issued_label)
-        if len(entries) >= MAX_STEP_ENTRY_COUNT and entries[-1].author_id == entry.author_id:
-            *others, last = entries
-            mass = add_masses(decode_mass(last.data, bounds), decode_mass(entry.data, bounds))
-            entries, indexes = tuple(others), (last.update_indexes[0], entry.update_indexes[1])
-            entry = replace(entry, start=last.start, rms=combine_rms([last, entry]))
-            grid_steps, peaks = combine_bounds([last, entry])
-            entry = replace(
-                entry, data=encode_mass(mass, bounds), update_indexes=indexes, grid_steps=grid_steps, peaks=peaks
-            )
-        return replace(
-            self, entries=(*entries, entry), issued_label=entry.stop, last_step_block_count=entry.base_block_count
-        )
+    def add_entry(self, entry: StepEntry) -> "StepLog":
+        entries = *self.entries, replace(entry, start=self.issued_label)
+        return replace(self, entries=entries, issued_label=entry.stop, last_step_block_count=entry.base_block_count)
 
-    def select_upload(self, manifest: Manifest, lent_count: int = 0) -> tuple[list[StepEntry], Part] | None:
-        """Return the oldest entries after the first `lent_count`, and the next part of them that `manifest` lacks."""
-        candidates = self.entries[lent_count : MAX_STEP_ENTRY_COUNT - 1]
+    def find_entry(self, update_index: int) -> StepEntry | None:
+        entries = (each for each in self.entries if each.update_indexes[0] <= update_index <= each.update_indexes[1])
+        return next(entries, None)
+
+    def has_published(self, update_index: int) -> bool:
+        """Return whether the replica has any part of the saved step `update_index`."""
+        entry = self.find_entry(update_index)
+        return self.find_factor(update_index) != 0 if entry is None else entry.published_fraction > 0
+
+    def select_upload(self, manifest: Manifest, lent_count: int, max_count: int) -> tuple[list[StepEntry], Part] | None:
+        """Return up to `max_count` entries after the first `lent_count`, and the next part that `manifest` lacks."""
+        candidates = self.entries[lent_count : lent_count + max_count]
         if not (entries := list(takewhile(lambda entry: not entry.has_published_prefix(manifest), candidates))):
             return None
         first, author_id = entries[0], entries[0].author_id
@@ -152,7 +152,7 @@ class StepLog:
         """
         entries = tuple(entry.record_publication(manifest, divisors.get(entry.stop)) for entry in self.entries)
         published = [entry for entry in entries if entry.published_fraction == 1]
-        log = (self if entries == self.entries else replace(self, entries=entries))._drop_entries(published)
+        log = (self if entries == self.entries else replace(self, entries=entries)).remove_entries(published)
         if own_head is None or not (published or log.unreplicated):
             return log
         indexes = unite_ranges([log.unreplicated_indexes, *(entry.update_indexes for entry in published)])
@@ -200,43 +200,24 @@ class StepLog:
     def lend_oldest(self) -> "StepLog":
         return replace(self, entries=(replace(self.entries[0], is_lent=True), *self.entries[1:]))
 
-    def mark_combined(self, author_id: int, start: int, stop: int) -> "StepLog":
-        """Note that one upload has all entries of `author_id` from `start` up to `stop`."""
+    def mark_uploaded(self, author_id: int, start: int, stop: int) -> "StepLog":
+        """Note that an upload has the entries of `author_id` from `start` up to `stop`."""
         entries = (
-            replace(each, upload_stop=stop) if each.author_id == author_id and start < each.stop < stop else each
+            replace(each, upload_stop=max(each.upload_stop, stop))
+            if each.author_id == author_id and start < each.stop <= stop
+            else each
             for each in self.entries
         )
         return replace(self, entries=tuple(entries))
 
-    def drop_oldest(self, manifest: Manifest) -> "StepLog":
-        """Also drop the entries that have shared an upload with it.
-
-        A new upload of those would have the labels of the old one, and a branch would not show which of the two it has.
-        """
-        first, dropped = self.entries[0], [self.entries[0]]
-        for entry in self.entries[1:]:
-            if entry.author_id == first.author_id and any(entry.stop <= each.upload_stop for each in dropped):
-                dropped.append(entry)
-        labels = [replace(each, data=b"", grid_steps=(), peaks=(), rms=()) for each in dropped]
-        if first.has_published_prefix(manifest):
-            labels[0] = replace(labels[0], prefix_stop=manifest.get_stop(first.author_id))
-        return replace(self._drop_entries(dropped), dropped=(*self.dropped, *labels)[-_MAX_DROPPED_COUNT:])
-
-    def revise_dropped(self, added: Manifest, manifest: Manifest, divisor: float) -> "StepLog":
-        """Correct the outcomes of the dropped entries in `added`, which has joined `manifest` with `divisor`.
-
-        An upload with a later stop than any of theirs has their labels, but not their mass.
-        """
-        dropped = tuple(
-            each.record_publication(manifest, divisor)
-            if each.stop <= added.get_stop(each.author_id) <= max(each.stop, each.upload_stop)
-            else each
-            for each in self.dropped
-        )
-        revised = [
-            (new.update_indexes, new.factor) for old, new in zip(self.dropped, dropped, strict=True) if new != old
-        ]
-        return replace(self, dropped=dropped, outcomes=(*self.outcomes, *revised)[-_MAX_OUTCOME_COUNT:])
+    def drop_step(self, update_index: int, peer_id: int) -> "StepLog":
+        """Another disk may upload a step whose author is not `peer_id`. One of another origin counts in no case."""
+        if (entry := self.find_entry(update_index)) is None:
+            return self
+        log = self.remove_entries([entry])
+        if entry.has_other_origin or (not entry.upload_stop and entry.author_id == peer_id):
+            return log
+        return replace(log, uncertain_indexes=(*log.uncertain_indexes, update_index)[-_MAX_OUTCOME_COUNT:])
 
     def mark_replicated(self) -> "StepLog":
         return replace(self, unreplicated={}, unreplicated_indexes=None)
@@ -254,7 +235,7 @@ class StepLog:
         ranges = (*(entry.update_indexes for entry in self.entries), self.unreplicated_indexes)
         return [each for each in ranges if each is not None]
 
-    def _drop_entries(self, dropped: list[StepEntry]) -> "StepLog":
+    def remove_entries(self, dropped: list[StepEntry]) -> "StepLog":
         if not dropped:
             return self
         outcomes = (*self.outcomes, *((entry.update_indexes, entry.factor) for entry in dropped))[-_MAX_OUTCOME_COUNT:]

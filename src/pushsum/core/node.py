@@ -301,23 +301,16 @@ class ShareNode:
             self.writer.write_record(self.clock.build_record(), sync=True)
 
     def _settle_steps(self) -> None:
-        """Give each step that has left the engine's logs its real scale, and correct that of a dropped step."""
-        revised = self.engine.steps.take_revised_steps()
-        for each in list(self.state.receipts.recent.values()) if revised else ():
-            if each.update_index in revised and each.update_id not in self.state.pending_steps:
-                scale = self.engine.steps.get_step_scale(each.update_index, revised[each.update_index])
-                self.writer.write_record(StepSettled(each.update_id, scale))
+        """Give each step that has left the engine's logs its real scale."""
+        steps = self.engine.steps
+        pending_indexes = steps.list_pending_indexes()
         for update_id, step_weight in list(self.state.pending_steps.items()):
-            receipt = self.state.receipts.recent.get(update_id)
-            if receipt is not None and self.engine.steps.is_step_pending(receipt.update_index):
-                break
-            scale = self.engine.steps.get_step_scale(receipt.update_index, step_weight) if receipt else None
-            label = receipt and self.state.receipts.find_step_label(receipt.update_index)
-            if label and self.engine.steps.is_published_by_copy(*label):
-                scale = None
-            self.writer.write_record(StepSettled(update_id, scale))
-            if receipt is not None:
-                self.engine.steps.record_outcome(receipt.update_index, is_published=scale != 0)
+            if (receipt := self.state.receipts.recent.get(update_id)) is None:
+                self.writer.write_record(StepSettled(update_id, None))
+            elif (index := receipt.update_index) not in pending_indexes:
+                scale = steps.get_step_scale(index, step_weight)
+                self.writer.write_record(StepSettled(update_id, scale, steps.is_scale_exact(index)))
+                steps.record_outcome(index, is_published=scale != 0)
 
     def _finish_handover(self) -> None:
         self._apply_event(Event.FINISH)

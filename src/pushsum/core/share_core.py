@@ -267,6 +267,7 @@ class ShareCore:
         else:
             node.engine.save_update(delta, update_index)
         receipt = Receipt(update_id, update_index, self._clock.round_index, scale, digest, self.state.generation_number)
+        receipt = replace(receipt, is_scale_exact=not as_step)
         node.save_clock()
         node.writer.write_record(ReceiptIssued(receipt, None if form_id == update_id else form_id), sync=True)
         if checkpoint is not None:
@@ -338,10 +339,10 @@ class ShareCore:
         """Return None while the peer fetches windows from its neighbors, which takes a bounded time."""
         return self._set_time(now).metrics.poll_metrics(window_count)
 
-    def hand_over_metrics(self, now: float, timeout_s: float = math.inf) -> bool:
+    def hand_over_metrics(self, now: float) -> bool:
         """Pass on the fleet metrics before a close. Call it after each batch of events, until it returns True."""
         node = self._set_time(now)
-        node.metrics.begin_close(timeout_s)
+        node.metrics.begin_close()
         return node.is_offline or not node.engine.metrics.is_waiting
 
     def prepare_close(self, now: float) -> None:

@@ -151,8 +151,9 @@ class StepPending:
 @dataclass(frozen=True, slots=True)
 class StepSettled:
     update_id: str
-    # None if the engine no longer knows it.
+    # None leaves the receipt as it is.
     scale: float | None
+    is_scale_exact: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -238,10 +239,10 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
         case StepPending(update_id, step_weight, label):
             state.receipts.add_step_label(*label)
             state.pending_steps[update_id] = step_weight
-        case StepSettled(update_id, scale):
+        case StepSettled(update_id, scale, is_scale_exact):
             state.pending_steps.pop(update_id, None)
             if (settled := state.receipts.recent.get(update_id)) is not None and scale is not None:
-                state.receipts.recent[update_id] = replace(settled, scale=scale)
+                state.receipts.recent[update_id] = replace(settled, scale=scale, is_scale_exact=is_scale_exact)
         case CheckpointSaved(checkpoint):
             state.checkpoint = checkpoint
         case MetricIdsSent(data):

@@ -6,15 +6,18 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.accounts.joins import MAX_JOIN_VERSION
+from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.limits import BoundedDict
-from pushsum.base.weights import to_float, to_units
+from pushsum.base.weights import to_units
 from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
+from pushsum.errors import StepQueueFullError
 from pushsum.progress.activity import Activity
 from pushsum.progress.step_compression import MAX_COMPRESSED_RMS
+from pushsum.progress.step_staleness import drop_step
 from pushsum.roster.context import Context
 from pushsum.roster.join_gossip import JoinGossip
 from pushsum.tensors.arithmetic import compute_rms
@@ -23,7 +26,6 @@ from pushsum.tensors.arithmetic import compute_rms
 _MAX_STEP_WEIGHT_RATIO = 4
 # An upload has at least about this part of the RMS of the remainder. It matters once the steps shrink.
 _SENT_REMAINDER_RATIO = 0.25
-_MAX_TIMED_STEP_COUNT = 64
 
 
 class Steps:
@@ -35,9 +37,8 @@ class Steps:
         self._joins = joins
         self._activity = activity
         self._min_label = min_label
-        self._seen_dropped = [log.dropped for log in context.state.step_logs]
         # By update index, when this run has saved each step that has no outcome yet.
-        self._saved_times = BoundedDict[int, float](_MAX_TIMED_STEP_COUNT)
+        self._saved_times = BoundedDict[int, float](MAX_PENDING_STEP_COUNT)
 
     @property
     def origin_change_count(self) -> int:
@@ -47,6 +48,10 @@ class Steps:
     def last_label(self) -> tuple[int, int]:
         """The author id and the stop of the step that was saved last, which are equal in all stripes."""
         return self._context.state.peer_id, self._context.state.step_logs[0].issued_label
+
+    @property
+    def _is_full(self) -> bool:
+        return any(len(log.entries) >= MAX_PENDING_STEP_COUNT for log in self._context.state.step_logs)
 
     def compute_kept_fraction(self, update_index: int, author_id: int, stop: int) -> float:
         """Return the fraction of a published step, which has that label, that no merge has discarded."""
@@ -67,9 +72,10 @@ class Steps:
     def apply_limits(self, limits: DeviceLimits) -> None:
         """Drop the steps that exceed `limits`, and lower the recorded step weight. A renewal can have changed those."""
         state = self._context.state
-        for author in (stripe.step_author for stripe in self._stripes):
-            while any(limits.find_violation(entry.weight_units) for entry in author.log.entries):
-                author.drop_oldest_step("stale_steps_dropped")
+        for index in range(len(self._stripes)):
+            for entry in state.step_logs[index].entries:
+                if limits.find_violation(entry.weight_units):
+                    drop_step(self._context, entry, range(len(self._stripes)))
         if (join := state.joins.get(state.join_id)) and limits.max_weight and join.step_weight > limits.max_weight:
             self._record_step_weight(limits.max_weight)
 
@@ -83,6 +89,11 @@ class Steps:
 
         With `compress`, a block may have it rounded, and leave rows of it to this peer's later steps.
         """
+        if self._is_full:
+            raise StepQueueFullError(
+                f"the peer has {MAX_PENDING_STEP_COUNT} unpublished steps, which is the limit; nothing was saved. "
+                "Retry once Status.mixed_update_index has grown, or add this delta to the next step"
+            )
         context, state, weight_units = self._context, self._context.state, to_units(step_weight)
         bounds = state.schema.bounds
         rms = compute_rms(delta, bounds) * step_weight
@@ -102,8 +113,7 @@ class Steps:
         if not step_weight / _MAX_STEP_WEIGHT_RATIO <= join.step_weight <= step_weight * _MAX_STEP_WEIGHT_RATIO:
             self._record_step_weight(step_weight)
         context.clock.schedule(context.clock.now)
-        divisors = [each.merged.header.divisor if each.merged else 0.0 for each in state.progress]
-        return self._compute_scale(step_weight, [1 / max(step_weight, each) for each in divisors])
+        return self._compute_scale(step_weight, self._predict_factors(step_weight))
 
     def record_outcome(self, update_index: int, *, is_published: bool) -> None:
         """Count the latency of a step that has left every stripe's log."""
@@ -117,32 +127,42 @@ class Steps:
             log.entries[0].update_indexes[0] <= update_index for log in self._context.state.step_logs if log.entries
         )
 
-    def get_step_scale(self, update_index: int, step_weight: float) -> float | None:
-        """Return the real scale of a recent step, once each stripe has published or dropped it."""
+    def list_pending_indexes(self) -> set[int]:
+        """Return the update indexes of the steps that any stripe has yet to publish or drop."""
+        ranges = {entry.update_indexes for log in self._context.state.step_logs for entry in log.entries}
+        return {index for first, last in ranges for index in range(first, last + 1)}
+
+    def get_step_scale(self, update_index: int, step_weight: float) -> float:
+        """Return the scale of a step that has left every log. A stripe's last divisor stands in for an unknown one."""
         factors = [log.find_factor(update_index) for log in self._context.state.step_logs]
-        return None if None in factors else self._compute_scale(step_weight, [each or 0.0 for each in factors])
+        pairs = zip(factors, self._predict_factors(step_weight), strict=True)
+        return self._compute_scale(step_weight, [predicted if each is None else each for each, predicted in pairs])
 
-    def is_published_by_copy(self, author_id: int, stop: int) -> bool:
-        """Return whether the step with that label counts, although this disk has dropped the sum that had it."""
-        entries = (entry for log in self._context.state.step_logs for entry in log.dropped)
-        return any(each.author_id == author_id and each.start < stop <= each.prefix_stop for each in entries)
+    def is_scale_exact(self, update_index: int) -> bool:
+        """Return whether `get_step_scale` has no guess."""
+        logs = self._context.state.step_logs
+        return not any(log.find_factor(update_index) is None or update_index in log.uncertain_indexes for log in logs)
 
-    def take_revised_steps(self) -> dict[int, float]:
-        """Return by update index the weight of each dropped step that a branch has shown since the last call."""
-        previous, self._seen_dropped = self._seen_dropped, [log.dropped for log in self._context.state.step_logs]
-        return {
-            index: to_float(entry.weight_units)
-            for old, new in zip(previous, self._seen_dropped, strict=True)
-            if old is not new
-            for entry in new
-            if entry.factor and entry not in old
-            for index in range(entry.update_indexes[0], entry.update_indexes[1] + 1)
-        }
+    def is_step_dropped(self, update_index: int) -> bool:
+        """Return whether any stripe has recently dropped that whole step."""
+        return any(log.find_factor(update_index) == 0 for log in self._context.state.step_logs)
 
     def find_released_index(self, update_count: int) -> int:
-        """Return the index up to which each of this disk's `update_count` updates is published or lent."""
-        indexes = (each.find_first_unpublished(has_lent_steps=False) for each in self._stripes)
-        return max(0, min((each - 1 for each in indexes if each is not None), default=update_count))
+        """Return the index up to which the next step need not wait for any of this disk's `update_count` updates.
+
+        Those are published or lent, or steps whose stripes lack a full batch while this peer offers nothing in another.
+        Trainers that all waited for such steps could each lack other stripes, and so fill no batch.
+        """
+        authors = [each.step_author for each in self._stripes]
+        is_deadlocked = any(each.is_starved for each in authors) and not all(each.log.entries for each in authors)
+        ranges = [each for stripe in self._stripes for each in stripe.author.list_unpublished_indexes()]
+        if not is_deadlocked or self._is_full:
+            ranges += [entry.update_indexes for author in authors for entry in author.list_unlent_entries()]
+        return max(0, min(ranges)[0] - 1) if ranges else update_count
+
+    def _predict_factors(self, step_weight: float) -> list[float]:
+        divisors = (each.merged.header.divisor if each.merged else 0.0 for each in self._context.state.progress)
+        return [1 / max(step_weight, each) for each in divisors]
 
     def _record_step_weight(self, step_weight: float) -> None:
         join = self._context.state.joins[join_id := self._context.state.join_id]

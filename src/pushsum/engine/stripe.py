@@ -47,11 +47,10 @@ class StripeInstance:
             return None
         return replace(offer, base_heights=None if self.replica.progress.branches else self.replica.accounts.heights)
 
-    def find_first_unpublished(self, *, has_lent_steps: bool = True) -> int | None:
+    def find_first_unpublished(self) -> int | None:
         """Return the lowest index of this disk's updates that the replica does not count. The join has index 0."""
         ranges = self.author.list_unpublished_indexes()
-        entries = self.step_author.log.entries if has_lent_steps else self.step_author.list_unlent_entries()
-        ranges += [entry.update_indexes for entry in entries]
+        ranges += [entry.update_indexes for entry in self.step_author.log.entries]
         return min(ranges)[0] if ranges else None
 
     def compute_average(self) -> Array:

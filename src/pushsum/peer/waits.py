@@ -44,10 +44,12 @@ def describe_connectivity(core: ShareCore, now: float) -> str:
 
 def check_update_retained(core: ShareCore, receipt: Receipt) -> None:
     """Raise StaleUpdateError if the update of `receipt` was replaced by a generation, or is a step that was dropped."""
-    if core.state.receipts.recent.get(receipt.update_id, receipt).scale == 0:
+    saved = core.get_receipt(receipt.update_id) if receipt.update_id in core.state.receipts.recent else receipt
+    if (saved and saved.scale == 0) or core.node.engine.steps.is_step_dropped(receipt.update_index):
         raise StaleUpdateError(
             f"the step with update_id {receipt.update_id!r} was dropped, because the swarm trained for over "
-            f"staleness_limit_rounds={core.settings.staleness_limit_rounds} before it could be published"
+            f"staleness_limit_rounds={core.settings.staleness_limit_rounds} before its first upload, "
+            "or it was trained from another model than the swarm's, or it exceeds a renewed max_weight"
         )
     if receipt.generation != core.state.generation_number:
         raise StaleUpdateError(

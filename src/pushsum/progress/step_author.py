@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, replace
 from functools import partial, reduce
+from itertools import takewhile
 
 import numpy as np
 
@@ -9,7 +10,7 @@ from pushsum.accounts.author_log import EntryId, IndexRange
 from pushsum.accounts.grid import compute_training_steps, find_fine_segments, find_large_segments
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
-from pushsum.accounts.records import StepDropped, StepLent, StepSaved, StepsCombined
+from pushsum.accounts.records import StepLent, StepSaved, StepsUploaded
 from pushsum.accounts.step_log import StepEntry, StepLog, combine_bounds, combine_rms
 from pushsum.accounts.sums import Lane, SumHeader, Term, add_masses, decode_mass
 from pushsum.aggregation.uploader import Upload
@@ -21,6 +22,7 @@ from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
 from pushsum.progress.activity import Activity, Announcer
 from pushsum.progress.step_compression import draw_row_counts, encode_levels, project_upload
+from pushsum.progress.step_staleness import drop_step, has_caught_up, is_committed, is_stale
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.owners import OwnerTracker
@@ -35,6 +37,10 @@ _MIN_STEP, _MIN_STEP_RATIO = 2.0**-1000, 2.0**-46
 _CRASH_LOOP_ROUNDS = 2
 # The largest grid step of a saved step that may be compressed, over its RMS. The noise has at most 1% of its energy.
 _COMPRESSED_STEP_RATIO = 0.25
+# The event loop decodes each step of an upload.
+MAX_UPLOAD_STEP_COUNT = 16
+# A stripe whose live owner has written no step block for this long probably lacks the offers for a full batch.
+_STARVED_ROUNDS = 6
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,6 +51,8 @@ class _Loan:
     update_indexes: IndexRange
     # It is offered again from this time on, since no member learns that a batch has failed.
     until: float
+    # No other owner settles the batch.
+    owner_incarnation: int | None
 
 
 class StepAuthor:
@@ -62,6 +70,8 @@ class StepAuthor:
         self._unsent_indexes: IndexRange | None = None
         self._loan: _Loan | None = None
         self._offer_at = context.clock.now + _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
+        # The block count and whether the owner was lost, and the local time since which both are unchanged.
+        self._stripe_state, self._unchanged_since = (replica.progress.block_count, False), 0.0
 
     @property
     def log(self) -> StepLog:
@@ -75,6 +85,14 @@ class StepAuthor:
         return self._context.has_masked_batches and (
             settings.small_batch_policy == "hold" or trainer_count >= threshold
         )
+
+    @property
+    def is_starved(self) -> bool:
+        """Whether its steps wait for a full batch that the stripe's other trainers do not fill."""
+        clock, entries = self._context.clock, self.log.entries
+        if not entries or self._tracker.route is None or not self.needs_full_batch:
+            return False
+        return clock.local_time >= max(self._unchanged_since, entries[-1].saved_at) + _STARVED_ROUNDS * clock.period_s
 
     def list_unlent_entries(self) -> tuple[StepEntry, ...]:
         return self.log.entries[self._count_lent_entries() :]
@@ -118,19 +136,14 @@ class StepAuthor:
         context.save_record(StepSaved(index, entry))
         self._unsent_indexes = indexes
 
-    def drop_oldest_step(self, counter_name: str) -> None:
-        """The first stripe that drops a step counts it."""
-        entries, logs = self.log.entries, list(self._context.state.step_logs)
-        self._context.save_record(StepDropped(self._stripe.index))
-        for entry in entries[: len(entries) - len(self.log.entries)]:
-            self._context.counters[counter_name] += all(log.find_factor(entry.update_indexes[0]) != 0 for log in logs)
-
     def take_offer(self, offerer: Offerer) -> EntryOffer | None:
         """Return the offer to send now, if any."""
         context, route = self._context, self._tracker.route
-        while self.log.entries and (self._is_stale(self.log.entries[0]) or self._has_unusable_rest()):
-            self.drop_oldest_step("stale_steps_dropped")
-        if self._loan and (offerer.is_stopping or context.clock.is_due(self._loan.until)):
+        self._drop_unusable_steps()
+        stripe_state = self._replica.progress.block_count, route is None and self._replica.synced_at is not None
+        if stripe_state != self._stripe_state:
+            self._stripe_state, self._unchanged_since = stripe_state, context.clock.local_time
+        if self._loan and (offerer.is_stopping or self._has_loan_ended(self._loan)):
             self._loan = None
         if route is None or self._replica.synced_at is None or context.state.is_forked:
             return None
@@ -144,18 +157,14 @@ class StepAuthor:
         return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(combine_rms(entries)))
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
-        # The next offer drops a stale step, which must then be in no sum.
-        if self.log.entries and self._is_stale(self.log.entries[0]):
-            return None
         is_repeated = self._loan is not None and self._loan.collection_id == collection.collection_id
         if self._context.state.is_forked or (is_repeated and not self._count_lent_entries()):
             return None
         if collection.kind.has_lenders and self._may_lend() and not self._is_slow:
-            clock, indexes = self._context.clock, self.log.entries[0].update_indexes
-            self._loan, is_repeated = (
-                _Loan(collection.collection_id, indexes, clock.now + clock.staleness_limit_s / 2),
-                True,
-            )
+            clock, indexes, route = self._context.clock, self.log.entries[0].update_indexes, self._tracker.route
+            until = clock.now + clock.staleness_limit_s / 2
+            owner_incarnation = route.heartbeat.owner.incarnation if route else None
+            self._loan, is_repeated = _Loan(collection.collection_id, indexes, until, owner_incarnation), True
             self._context.save_record(StepLent(self._stripe.index))
         entries, part, header = (
             self._select_entries(0, 1) if is_repeated else self._select_entries(self._count_lent_entries())
@@ -196,12 +205,14 @@ class StepAuthor:
         return UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch, model_digest=digest)
 
     def _commit_upload(self, entries: list[StepEntry]) -> bool:
-        """Return whether the log still has `entries`. If they are several, save that they share an upload."""
-        if not all(each in self.log.entries for each in entries):
+        """Return whether `entries` may still be sent. If so, save that every stripe must publish them."""
+        saved = [each for each in self.log.entries if each in entries]
+        if len(saved) < len(entries) or not all(map(self._may_upload, saved)):
             return False
-        first, stop = entries[0], entries[-1].stop
-        if any(each.upload_stop < stop for each in entries[:-1]):
-            self._context.save_record(StepsCombined(self._stripe.index, EntryId(first.author_id, first.stop - 1, stop)))
+        if not all(each.upload_stop for each in saved):
+            entry_id = EntryId(saved[0].author_id, saved[0].stop - 1, saved[-1].stop)
+            for stripe in self._context.state.stripes:
+                self._context.save_record(StepsUploaded(stripe.index, entry_id))
         return True
 
     def _compute_mass(
@@ -231,11 +242,11 @@ class StepAuthor:
         return [entry.update_indexes for entry in self.log.entries] == [self._unsent_indexes]
 
     def _select_entries(
-        self, lent_count: int, max_count: int | None = None
+        self, lent_count: int, max_count: int = MAX_UPLOAD_STEP_COUNT
     ) -> tuple[list[StepEntry], Part | None, SumHeader]:
-        """Several steps of one trainer follow each other, so they count with the weight of one."""
-        log = self.log if max_count is None else replace(self.log, entries=self.log.entries[:max_count])
-        selection = log.select_upload(self._replica.progress.manifest, lent_count)
+        """Several steps of one trainer follow each other, so they count with the weight of the heaviest."""
+        ready = list(takewhile(self._may_upload, self.log.entries[lent_count : lent_count + max_count]))
+        selection = self.log.select_upload(self._replica.progress.manifest, lent_count, len(ready))
         if selection is None or self._has_unusable_rest():
             return [], None, SumHeader()
         entries, part = selection
@@ -245,10 +256,15 @@ class StepAuthor:
         loan, entries = self._loan, self.log.entries
         return int(loan is not None and bool(entries) and entries[0].update_indexes == loan.update_indexes)
 
+    def _has_loan_ended(self, loan: _Loan) -> bool:
+        route = self._tracker.route
+        has_other_owner = route is not None and route.heartbeat.owner.incarnation != loan.owner_incarnation
+        return has_other_owner or self._context.clock.is_due(loan.until)
+
     def _has_unusable_rest(self) -> bool:
         """Only pairs adds the rest of a step, and only if merged branches agree on the labels of its parts.
 
-        The rest of a sum of steps cannot be separated from those that a copy of this disk has published.
+        In a sum of steps from disk format 3, the rest cannot be separated from those that a copy has published.
         """
         manifest = self._replica.progress.manifest
         if self.log.entries[0].has_published_prefix(manifest):
@@ -256,8 +272,27 @@ class StepAuthor:
         rests = Manifest.from_parts(self.log.entries[0].list_rests(manifest))
         return bool(rests) and (self._context.settings.mixing != "pairs" or rests.overlaps(manifest))
 
-    def _is_stale(self, entry: StepEntry) -> bool:
-        """A step does not age while nobody trains, and a slow one may outlast many blocks that are close together."""
-        later_block_count = self._replica.progress.block_count - entry.base_block_count
-        is_old = not self._context.clock.is_recent(entry.saved_at)
-        return entry.has_other_origin or (is_old and later_block_count > self._context.settings.staleness_limit_rounds)
+    def _may_upload(self, entry: StepEntry) -> bool:
+        """The first upload commits all stripes, so it waits until the step's origin and age can be judged."""
+        context = self._context
+        if entry.has_other_origin:
+            return False
+        if context.clock.is_recent(entry.saved_at):
+            is_usable = context.clock.mixed_at is not None
+        else:
+            is_judged = not self._replica.is_catching_up and has_caught_up(context, self._tracker.route)
+            is_usable = is_judged and not is_stale(context, entry)
+        return is_usable or is_committed(context.state, entry)
+
+    def _drop_unusable_steps(self) -> None:
+        context, index = self._context, self._stripe.index
+        for entry in self.log.entries:
+            # After a catch-up, every stripe shows whether a copy of this disk has published the step.
+            has_mixed = (context.clock.mixed_at or 0.0) > entry.saved_at + context.clock.staleness_limit_s
+            if entry.has_other_origin or (has_mixed and is_stale(context, entry)):
+                if not is_committed(context.state, entry):
+                    drop_step(context, entry, range(len(context.state.stripes)))
+                elif entry.has_other_origin:
+                    drop_step(context, entry, [index])
+        while self.log.entries and self._has_unusable_rest():
+            drop_step(context, self.log.entries[0], [index])

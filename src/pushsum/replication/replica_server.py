@@ -5,7 +5,7 @@ from itertools import islice
 
 from pushsum.accounts.account import Account, Block, Head
 from pushsum.accounts.branches import Branch, BranchHead, BranchHeader, StepBlock
-from pushsum.accounts.step_log import MAX_STEP_ENTRY_COUNT
+from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.accounts.sums import Heights, Lane
 from pushsum.accounts.value_grid import encode_branch_values, estimate_branch_size_bytes
 from pushsum.replication.link import Uplink
@@ -68,7 +68,7 @@ class ReplicaServer:
         self._encodings.remove_expired(self._context.clock.now)
 
     def _find_divisors(self, body: CatchUpRequest, branches: list[BranchHeader]) -> dict[int, float]:
-        steps = islice(body.pending_steps.items(), MAX_STEP_ENTRY_COUNT) if branches else ()
+        steps = islice(body.pending_steps.items(), MAX_PENDING_STEP_COUNT) if branches else ()
         divisors = (
             (stop, self.recent_divisors.find_divisor(author_id, stop, branches)) for stop, author_id in steps if stop
         )

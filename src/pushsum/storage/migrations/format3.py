@@ -5,8 +5,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from pushsum.accounts.joins import JoinMap, encode_joins
-from pushsum.accounts.records import JoinsMerged
+from pushsum.accounts.records import JoinsMerged, StepDropped, StepSaved
 from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState, apply_record
+from pushsum.storage.migrations.format3_steps import apply_step_record, convert_steps
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
 
@@ -27,6 +28,9 @@ def migrate_format3(snapshot: Payload, batches: Iterator[Payload], _: BlobLoader
 def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
     """Apply `record` as its writer did, since other peers hold the same bits and later records depend on them."""
     match record:
+        case ReplicaChanged(StepSaved() | StepDropped() as step_record):
+            apply_step_record(state.replica, step_record)
+            return
         case ReplicaChanged(JoinsMerged(data)) if data:
             record = ReplicaChanged(JoinsMerged(encode_joins(_convert_joins(JoinMap(bytes(data[:-1]), data[-1])))))
     apply_record(state, record)
@@ -34,6 +38,7 @@ def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
 
 def convert_state(state: ShareState) -> ShareState:
     """Return the replayed `state` with the invariants of the current format."""
+    convert_steps(state)
     return state
 
 

@@ -1,0 +1,63 @@
+"""The step log of disk format 3, which added steps to its last entry and dropped them in each stripe separately."""
+
+from dataclasses import replace
+
+from pushsum.accounts.records import StepDropped, StepSaved
+from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.step_log import StepEntry, StepLog, combine_bounds, combine_rms
+from pushsum.accounts.sums import add_masses, decode_mass, encode_mass
+from pushsum.base.arrays import Bounds
+from pushsum.base.weights import to_units
+from pushsum.core.state import ShareState
+
+_MAX_ENTRY_COUNT = 4
+
+
+def apply_step_record(state: ReplicaState, record: StepSaved | StepDropped) -> None:
+    index, log = record.stripe_index, state.step_logs[record.stripe_index]
+    if isinstance(record, StepSaved):
+        state.step_logs[index] = _add_entry(log, record.entry, state.stripes[index].bounds)
+    else:
+        state.step_logs[index] = _drop_oldest(log)
+
+
+def convert_steps(state: ShareState) -> None:
+    """Give each sum of steps the weight of its heaviest. Mark all scales as estimates, since any may be one."""
+    receipts = state.receipts
+    weights = {
+        receipts.recent[key].update_index: to_units(weight)
+        for key, weight in state.pending_steps.items()
+        if key in receipts.recent
+    }
+
+    def correct_weight(entry: StepEntry) -> StepEntry:
+        first, last = entry.update_indexes
+        summed = [units for index, units in weights.items() if first <= index <= last]
+        return replace(entry, weight_units=max([entry.weight_units, *summed]))
+
+    state.replica.step_logs = [
+        replace(log, entries=tuple(map(correct_weight, log.entries)), dropped=(), uncertain_indexes=tuple(weights))
+        for log in state.replica.step_logs
+    ]
+    for key, receipt in receipts.recent.items():
+        if receipts.find_step_label(receipt.update_index) is not None:
+            receipts.recent[key] = replace(receipt, is_scale_exact=False)
+
+
+def _add_entry(log: StepLog, entry: StepEntry, bounds: Bounds) -> StepLog:
+    if len(log.entries) < _MAX_ENTRY_COUNT or (last := log.entries[-1]).author_id != entry.author_id:
+        return log.add_entry(entry)
+    data = encode_mass(add_masses(decode_mass(last.data, bounds), decode_mass(entry.data, bounds)), bounds)
+    (grid_steps, peaks), rms = combine_bounds([last, entry]), combine_rms([last, entry])
+    indexes = last.update_indexes[0], entry.update_indexes[1]
+    entry = replace(entry, data=data, update_indexes=indexes, grid_steps=grid_steps, peaks=peaks, rms=rms)
+    return replace(log, entries=log.entries[:-1], issued_label=last.start).add_entry(entry)
+
+
+def _drop_oldest(log: StepLog) -> StepLog:
+    """Also drop the entries that have shared an upload with it."""
+    dropped = [log.entries[0]]
+    for entry in log.entries[1:]:
+        if entry.author_id == dropped[0].author_id and any(entry.stop <= each.upload_stop for each in dropped):
+            dropped.append(entry)
+    return log.remove_entries(dropped)
