@@ -157,7 +157,7 @@ def test_a_stopping_author_hands_over_only_the_rest_of_its_step():
     assert_steps_count(swarm, swarm.nodes, [1] * 8)
 
 
-def test_a_stale_rest_of_a_step_is_dropped_visibly_and_leaves_no_gap():
+def test_the_rest_of_a_step_counts_however_late_and_leaves_no_gap():
     swarm, victim = lose_share_of_steps()
     swarm.run_rounds(6)
     trainer = swarm.list_running()[0]
@@ -168,8 +168,8 @@ def test_a_stale_rest_of_a_step_is_dropped_visibly_and_leaves_no_gap():
         swarm.run_rounds(2)
     victim.start()
     swarm.run_rounds(8)
-    assert victim.counters["stale_steps_dropped"] == 1
-    assert_steps_count(swarm, [victim], [fraction])
+    assert fraction < 0.9 and not victim.counters["stale_steps_dropped"]
+    assert_steps_count(swarm, [victim], [1])
     victim.engine.steps.save_step(np.zeros(swarm.schema.size, np.float32), 2, 1.0)
     victim.run_batch()
     swarm.run_rounds(4)

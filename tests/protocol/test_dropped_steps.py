@@ -1,12 +1,10 @@
-"""A step that its author drops as stale may already be in a block. Its receipt then gets the real scale."""
+"""A step that may be in a block is never dropped, so its receipt and the estimate agree."""
 
 import numpy as np
 import pytest
 
-from pushsum.accounts.step_log import MAX_STEP_ENTRY_COUNT
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
-from pushsum.testing.simulator.violations import PromiseViolationError
-from tests.protocol.faults import expect_failure, is_published, record_messages, set_owner
+from tests.protocol.faults import is_published, record_messages, set_owner
 from tests.protocol.support import (
     FixedWorkload,
     create_swarm,
@@ -18,6 +16,7 @@ from tests.protocol.support import (
 )
 
 STALENESS_LIMIT_ROUNDS = 6
+PENDING_STEP_COUNT = 4
 
 
 def train_until(swarm, names, condition):
@@ -48,43 +47,42 @@ def list_scales(swarm, step_ids):
     return [swarm.devices["b"].node.core.get_receipt(each).scale for each in step_ids]
 
 
-@pytest.mark.parametrize("has_restart", [False, True])
-@pytest.mark.parametrize("step_count", [1, 2])
-def test_a_dropped_step_that_returns_with_its_owner_gets_a_scale(step_count, has_restart):
-    swarm, step_ids = isolate_owner_with_steps(step_count)
+def restart_author_late(swarm, step_ids):
+    """Start "b" after 2K further blocks, and wait until it has settled `step_ids`."""
     progress = swarm.devices["c"].state.replica.progress
     block_count = progress[0].block_count + 2 * STALENESS_LIMIT_ROUNDS
     train_until(swarm, "cd", lambda: progress[0].block_count > block_count)
     swarm.devices["b"].start()
-    wait_until(swarm, lambda: not any(list_scales(swarm, step_ids)))
+    wait_until(swarm, lambda: swarm.devices["b"].state.pending_steps.keys().isdisjoint(step_ids))
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+@pytest.mark.parametrize("step_count", [1, 2])
+def test_an_uploaded_step_counts_before_and_after_its_owner_returns(step_count, has_restart):
+    swarm, step_ids = isolate_owner_with_steps(step_count)
+    restart_author_late(swarm, step_ids)
+    scales = list_scales(swarm, step_ids)
+    assert all(scales)
     if has_restart:
         restart_peer(swarm, "b")
     swarm.devices["a"].start()
     wait_for_convergence(swarm)
+    assert list_scales(swarm, step_ids) == scales
+
+
+def test_an_uploaded_step_counts_although_its_block_is_destroyed():
+    swarm, step_ids = isolate_owner_with_steps(1)
+    swarm.destroy_disk("a")
+    restart_author_late(swarm, step_ids)
+    step_ids.append(submit_update(swarm, "b", 1.0, as_step=True).update_id)
+    wait_for_convergence(swarm)
     assert all(list_scales(swarm, step_ids))
 
 
-def test_a_later_step_does_not_revive_the_receipt_of_a_dropped_one():
+def test_an_uploaded_step_has_a_scale_if_its_branch_is_merged_while_its_author_is_off():
+    """W285."""
     swarm, step_ids = isolate_owner_with_steps(1)
-    swarm.destroy_disk("a")
-    progress = swarm.devices["c"].state.replica.progress
-    block_count = progress[0].block_count + 2 * STALENESS_LIMIT_ROUNDS
-    train_until(swarm, "cd", lambda: progress[0].block_count > block_count)
-    swarm.devices["b"].start()
-    wait_until(swarm, lambda: not any(list_scales(swarm, step_ids)))
-    step_ids.append(submit_update(swarm, "b", 1.0, as_step=True).update_id)
-    wait_for_convergence(swarm)
-    assert [scale > 0 for scale in list_scales(swarm, step_ids)] == [False, True]
-
-
-@expect_failure("W285: the merged branch does not show which steps its labels stand for", PromiseViolationError)
-def test_a_dropped_step_gets_a_scale_if_its_branch_is_merged_while_its_author_is_off():
-    swarm, step_ids = isolate_owner_with_steps(1)
-    progress = swarm.devices["c"].state.replica.progress
-    block_count = progress[0].block_count + 2 * STALENESS_LIMIT_ROUNDS
-    train_until(swarm, "cd", lambda: progress[0].block_count > block_count)
-    swarm.devices["b"].start()
-    wait_until(swarm, lambda: not any(list_scales(swarm, step_ids)))
+    restart_author_late(swarm, step_ids)
     submit_update(swarm, "b", 1.0, as_step=True)
     wait_for_convergence(swarm)
     swarm.devices["b"].stop()
@@ -92,17 +90,18 @@ def test_a_dropped_step_gets_a_scale_if_its_branch_is_merged_while_its_author_is
     wait_for_convergence(swarm)
     swarm.devices["b"].start()
     wait_for_convergence(swarm)
+    assert all(list_scales(swarm, step_ids))
 
 
 @pytest.mark.parametrize("mixing", ["auto", "pairs"])
 @pytest.mark.parametrize("is_saved_on_copy", [False, True])
 @pytest.mark.parametrize("is_copy_first", [False, True])
-def test_a_step_in_a_full_log_counts_once_after_its_disk_is_copied(mixing, is_saved_on_copy, is_copy_first):
+def test_a_queued_step_counts_once_after_its_disk_is_copied(mixing, is_saved_on_copy, is_copy_first):
     """W296. A lone step has the factor 1, and one that shares a divisor with the other disk's has less."""
     swarm = create_swarm("abcd", workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1, mixing=mixing)
     name, deltas = find_non_owner(swarm), np.eye(8)
     swarm.network.set_offline(name, True)
-    receipts = [swarm.submit_update(name, {"w": delta}, as_step=True) for delta in deltas[:MAX_STEP_ENTRY_COUNT]]
+    receipts = [swarm.submit_update(name, {"w": delta}, as_step=True) for delta in deltas[:PENDING_STEP_COUNT]]
     swarm.add_host("copy", sorted(swarm.devices.keys() - {name}))
     swarm.restore_backup(swarm.take_backup(name), "copy")
     swarm.network.set_offline("copy", True)
@@ -113,19 +112,12 @@ def test_a_step_in_a_full_log_counts_once_after_its_disk_is_copied(mixing, is_sa
         swarm.network.set_offline(each, False)
         swarm.run_rounds(30)
     factors = swarm.devices[name].get_estimate().tensors["w"]
-    assert factors[:MAX_STEP_ENTRY_COUNT].min() > 0.1 and factors.max() < 1.01
+    assert factors[:PENDING_STEP_COUNT].min() > 0.1 and factors.max() < 1.01
     assert all(swarm.devices[name].get_receipt(each.update_id).scale for each in receipts)
-    is_dropped = is_copy_first and not is_saved_on_copy
-    assert (factors[-1] < 0.01, swarm.devices[author].get_receipt(update_id).scale == 0) == (is_dropped, is_dropped)
+    assert factors[-1] > 0.1 and swarm.devices[author].get_receipt(update_id).scale
 
 
-@pytest.mark.parametrize(
-    "step_count",
-    [
-        MAX_STEP_ENTRY_COUNT - 1,
-        pytest.param(MAX_STEP_ENTRY_COUNT, marks=expect_failure("L297: each stripe drops the summed entry by itself")),
-    ],
-)
+@pytest.mark.parametrize("step_count", [3, 4])
 def test_a_published_step_is_in_every_stripe_after_a_copy_has_sent_earlier_steps_to_one(step_count):
     swarm = create_swarm("abcd", workload=FixedWorkload({"w": np.zeros(16)}), stripe_count=2)
     name, (_, second_owner) = find_non_owner(swarm), list_owners(swarm)

@@ -33,11 +33,11 @@ def test_the_scale_of_a_step_is_right_if_its_author_misses_later_blocks(
     swarm.network.intercept = None
     device = swarm.devices[name]
     (update_id,) = device.history.receipts
-    expected_scale = device.node.core.get_receipt(update_id).scale
+    assert not device.node.core.get_receipt(update_id).is_scale_exact
     wait_until(swarm, lambda: device.node.core.get_receipt(update_id).is_final)
     weight_fraction = PHONE_WEIGHT / (4 * PHONE_WEIGHT + 1)
     scale = device.node.core.get_receipt(update_id).scale
-    assert is_block_kept or scale == expected_scale
+    assert device.node.core.get_receipt(update_id).is_scale_exact == is_block_kept
     assert not is_block_kept or weight_fraction * scale == pytest.approx(
         fleet.get_estimate() @ DENSE_DELTAS[1], rel=1e-2
     )
