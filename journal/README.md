@@ -18,6 +18,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Label gaps](label-gaps.md) | How do two copies of a disk keep their updates apart without a clock? |
 | | [The open bugs of 0.4](open-bugs-after-labelled-shares.md) | Which test closes each, or why does it remain? |
 | | [Steps as branches](steps-as-branches.md) | How do training steps count, and two sides of a partition merge? |
+| | [Immutable steps](immutable-steps.md) | How do pending steps share an upload, and who decides whether one counts? |
 | | [Training on labelled shares](training-on-labelled-shares.md) | What changed in the trainer, and how well does it train? |
 | | [Pairs on labelled shares](pairs-on-labelled-shares.md) | How does a manifest hold the fractions of textbook push-sum? |
 | | [Upgrade to labelled shares](upgrade-to-labelled-shares.md) | How does a directory of 0.4 become entries? |

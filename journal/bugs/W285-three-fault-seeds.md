@@ -12,7 +12,10 @@
 A later upload covers the labels of a dropped step, so only the stop of an upload shows what it had. Steps that have shared an upload are therefore dropped together.
 Leaving a gap for each dropped step was rejected, since phones drop one on many mornings and the rows would never go.
 
-**Still open.** A receipt keeps the scale 0 if the step's branch is merged with a later step of its author before that author sees it. A copy repeats its entry if the original
+That left a receipt at the scale 0 if the step's branch was merged with a later step of its author before that author saw it. The third fix is therefore replaced:
+an uploaded step [is never dropped as stale](L301-step-in-some-stripes.md).
+
+**Still open.** A copy repeats its entry if the original
 has lost several unsynced updates at once.
 
 **Cost.** A leave can wait for one more download. An upload of several steps costs a sync.

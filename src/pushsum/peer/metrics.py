@@ -91,7 +91,7 @@ _DESCRIPTIONS = {
     "settings_version": "The version of the signed settings that the peer uses.",
     "max_weight": "The greatest weight that the certificate allows. Absent if there is no limit.",
     "origin_change_count": "How often a model with another initial model has replaced a stripe of the estimate.",
-    "lent_update_index": "While a step is lent to slow trainers, the last update that is published or lent.",
+    "lent_update_index": "The last update for which the next step need not wait, if that is unpublished.",
     "settled_update_index": "Equal to mixed_update_index.",
     "shares_received": "Shares added.",
     "shares_refused": "Malformed shares and requests.",
