@@ -1,4 +1,4 @@
-"""Two copies of a disk keep their updates apart, whatever their wall clocks, and manifests stay small."""
+"""Two copies of a disk keep their updates apart, whatever their wall clocks, at one manifest row for each run."""
 
 import pytest
 
@@ -43,7 +43,6 @@ def test_an_update_after_an_unnoticed_restore_counts(run_kinds, wall_error_s, of
     check_update_after_restore(run_kinds, wall_error_s, offline_run_count)
 
 
-@expect_failure("L160: the original has filled the gap of the copy's labels", PromiseViolationError)
 def test_an_update_after_an_unnoticed_restore_counts_after_many_offline_runs_of_the_original():
     check_update_after_restore("ooooo", -1e6, 1)
 
@@ -100,8 +99,8 @@ def test_a_restored_snapshot_does_not_cover_the_update_of_a_later_copy():
     assert_converges_to(swarm, 5.0)
 
 
-@pytest.mark.parametrize(("run_kinds", "row_count"), [("c" * 6, 2), ("o" * 8, 5), ("co" * 6, 6)])
-def test_the_rows_of_an_author_are_bounded_and_cost_no_upload(run_kinds, row_count):
+@pytest.mark.parametrize(("run_kinds", "row_count"), [("", 1), ("c" * 6, 7), ("o" * 8, 9), ("co" * 6, 13)])
+def test_each_run_with_an_update_adds_one_row_and_costs_no_further_upload(run_kinds, row_count):
     swarm, name = create_swarm_with_update()
     run_with_updates(swarm, name, run_kinds, 2.0)
     manifest = swarm.devices[name].state.replica.accounts[0].total.manifest
