@@ -42,6 +42,11 @@ If the range is older than all gaps that are kept, the original may have had it 
 
 Only gaps in the manifest are filled, so each run whose update is still pending adds a row until the next run.
 
+## Later change
+
+The filling of gaps lost updates ([L160](bugs/L160-labels-behind-the-clock.md)), and is gone. Each resumed run with a plain update keeps its row, as the argument above requires of an exact rule.
+A gap before the first run would double the manifests of a new swarm, so that run still covers all labels up to its clock. Resumed runs add 2^60 to theirs.
+
 ## What failed
 
 - With disjoint labels, a restore that had saved an update was no longer noticed, since nothing conflicted. It is now noticed by the original's labels in the gap.

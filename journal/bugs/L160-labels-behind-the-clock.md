@@ -1,4 +1,4 @@
-# L160: a restored snapshot with an earlier clock reused its original's labels (partly fixed)
+# L160: a restored snapshot with an earlier clock reused its original's labels (fixed for plain updates)
 
 **Found by.** The fault search, with a snapshot restore and a wall clock error.
 
@@ -11,7 +11,12 @@ its original had used for another update, and then found it in the manifest.
 
 That failed if the original had restarted after the snapshot, since its own jump covered the copy's labels. Each run now leaves a [gap](../label-gaps.md) before its labels.
 
-**Still open.** The copy's offline update is lost if its clock is behind, and the original has since had more than 3 runs that saved an update before they were current.
-No bounded manifest can be exact for all runs. The labels of training steps have no gaps, and rely on the clock.
+Filling the oldest gaps still lost the copy's offline update, if its clock was behind and the original had since had more than 3 offline runs. No gap is filled any more, and resumed runs
+use labels above every clock, which the first run cannot cover. That fixes plain updates.
+
+**Still open.** Steps leave no gaps, so an offline step of a snapshot whose clock is behind is taken for published. It was not attempted. A gap would cost 24 bytes for each job in every
+stripe's manifest, which is 175 MB a year for 20,000 nightly jobs, and step blocks and merges rely on one range for each author.
 
 **Test.** `tests/protocol/test_label_jumps.py`.
+
+**Cost.** 24 bytes in each stripe's manifest for each later run that saves a plain update, until the next generation.

@@ -12,7 +12,6 @@ from typing import Annotated
 import numpy as np
 
 from pushsum.accounts.account import Remainder
-from pushsum.accounts.gaps import is_range_foreign
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
 from pushsum.accounts.sums import (
@@ -98,7 +97,7 @@ class Entry:
     slots: Heights = field(default_factory=dict)
     # This disk's receipts that it stands for. None for a rounding remainder, and for a leaver's entry.
     update_indexes: IndexRange | None = None
-    # Until its first upload, the first of the labels that its run has skipped just before it. See `gaps.py`.
+    # Until its first upload, the first of the labels that its run has skipped just before it. See `labels.py`.
     gap_start: Label | None = None
 
     @property
@@ -108,12 +107,6 @@ class Entry:
     @cached_property
     def model_digest(self) -> int:
         return compute_model_digest(self.data) if self.lane is Lane.SHARED_MODEL else 0
-
-    def is_foreign_in(self, manifest: Manifest) -> bool:
-        """Return whether `manifest` has its labels from another copy of the disk, and so without its mass."""
-        if self.gap_start is None or self.update_indexes is None:
-            return False
-        return is_range_foreign(manifest, self.entry_id.author_id, self.entry_id.start)
 
     def is_gap_partly_in(self, manifest: Manifest) -> bool:
         author_id, start, stop = self.entry_id.author_id, self.gap_start, self.entry_id.start
@@ -257,7 +250,7 @@ class AuthorLog:
         return replace(self, entries=tuple(entries))
 
     def forget_gaps(self, entry_ids: tuple[EntryId, ...]) -> "AuthorLog":
-        """The author has caught up and sends these entries. It may fill their gaps from now on."""
+        """The author has caught up and sends these entries, so it has seen the other labels in their gaps."""
         entries = (replace(each, gap_start=None) if each.entry_id in entry_ids else each for each in self.entries)
         return replace(self, entries=tuple(entries))
 
@@ -284,15 +277,6 @@ class AuthorLog:
 
     def add_entry(self, entry: Entry) -> "AuthorLog":
         return self if entry.entry_id in self.list_entry_ids() else replace(self, entries=(*self.entries, entry))
-
-    def unseal_foreign_entries(self, manifest: Manifest, bounds: Bounds) -> "AuthorLog":
-        """Give new labels to this disk's updates whose labels `manifest` has from another copy of the disk."""
-        log = self
-        for entry in self.entries:
-            if entry.update_indexes and entry.is_foreign_in(manifest):
-                log = replace(log, entries=tuple(each for each in log.entries if each is not entry))
-                log = log.add_mass(decode_mass(entry.data, bounds), entry.update_indexes)
-        return log
 
     def trim_copied_entry(self, manifest: Manifest) -> "AuthorLog":
         """Take the last label from the entry `copied_id`, if `manifest` conflicts with it in that label alone.

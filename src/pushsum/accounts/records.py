@@ -422,8 +422,6 @@ def _set_accounts(state: ReplicaState, index: int, accounts: AccountSet) -> None
     if log.block_remainders:
         log = log.drop_remainders(state.accounts[index].remainders.keys() - accounts.remainders.keys())
     bounds = state.stripes[index].bounds
-    if any(each.is_foreign_in(accounts.total.manifest) for each in log.entries):
-        state.is_forked, log = True, log.unseal_foreign_entries(accounts.total.manifest, bounds)
     own_ids = (each for each in log.list_entry_ids() if each.author_id == state.peer_id)
     has_conflict = any(each.conflicts_with(manifest) for each in own_ids)
     state.is_forked |= log.has_labels_in_gap(state.peer_id, manifest)

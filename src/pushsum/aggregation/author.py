@@ -13,7 +13,6 @@ import numpy as np
 
 from pushsum.accounts.account import AccountSet
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange
-from pushsum.accounts.gaps import list_gaps_to_fill
 from pushsum.accounts.grid import (
     compute_part_steps,
     compute_steps,
@@ -25,7 +24,6 @@ from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.records import (
     AdoptionAdded,
     EntriesCounted,
-    EntryAdded,
     EntrySealed,
     JoinAdopted,
     JoinRounded,
@@ -41,7 +39,6 @@ from pushsum.accounts.sums import (
     SumHeader,
     Term,
     add_masses,
-    create_zero_mass,
     merge_heights,
 )
 from pushsum.aggregation.collector import compute_repeat_interval_s
@@ -82,19 +79,7 @@ class _Selection:
 def seal_entry(context: Context, stripe_index: int, lane: Lane = Lane.UPDATE, weight_units: int = 0) -> None:
     """Round the stripe's unsealed mass, and log it as an entry. The record of its first slot syncs it."""
     data = round_mass(context, stripe_index, context.state.logs[stripe_index].unsealed_mass)
-    has_gap = context.state.logs[stripe_index].gap_start is not None
     context.write(EntrySealed(stripe_index, data, lane, weight_units), False)
-    if has_gap:
-        _fill_old_gaps(context, stripe_index, context.state.logs[stripe_index].entries[-1].entry_id.start)
-
-
-def _fill_old_gaps(context: Context, stripe_index: int, start: int) -> None:
-    """Add entries of no mass, which go up with the one that begins at `start`, and so cost no upload."""
-    state = context.state
-    held = [each.manifest for each in state.logs[stripe_index].list_entry_ids()]
-    for gap in list_gaps_to_fill(state.accounts[stripe_index].total.manifest, state.peer_id, start, held):
-        data = round_mass(context, stripe_index, create_zero_mass())
-        context.write(EntryAdded(stripe_index, Entry(EntryId(state.peer_id, *gap), Lane.UPDATE, 0, False, data)), False)
 
 
 def compute_adoption(state: ReplicaState, stripe_index: int) -> tuple[Lane, Float64Array]:

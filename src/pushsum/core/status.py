@@ -1,5 +1,6 @@
 """Read-only reports on a running peer: its status, and its part of an audit."""
 
+from pushsum.accounts.labels import to_clock_label
 from pushsum.accounts.manifest import view_rows
 from pushsum.base.contacts import ContactReport, format_peer_id
 from pushsum.base.weights import to_float
@@ -36,7 +37,7 @@ def list_devices(node: ShareNode) -> tuple[DeviceReport, ...]:
     label_stops: dict[int, int] = {}
     for manifest in manifests:
         for author_id, _, stop in view_rows(manifest.data).tolist():
-            label_stops[author_id] = max(stop, label_stops.get(author_id, 0))
+            label_stops[author_id] = max(to_clock_label(stop), label_stops.get(author_id, 0))
     return tuple(
         DeviceReport(
             format_peer_id(join_id),

@@ -14,9 +14,8 @@ from functools import cache
 import numpy as np
 
 from pushsum.accounts.author_log import Entry, EntryId, IndexRange
-from pushsum.accounts.gaps import RunKind, draw_range_start
 from pushsum.accounts.joins import Join, JoinId, decode_joins
-from pushsum.accounts.labels import choose_min_label
+from pushsum.accounts.labels import choose_step_label, choose_update_label
 from pushsum.accounts.records import ContributionAdded, EntryAdded, EntrySealed, PeerIdReplaced, ReplicaRecord
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, Lane, compact_mass, create_zero_mass, decode_mass, encode_values
@@ -107,7 +106,7 @@ class Engine:
             context.save_record(PeerIdReplaced(peer_id))
         self._context = context
         self._has_no_contacts = is_alone
-        self._min_label = choose_min_label(state, wall_time, rng)
+        self._min_label = choose_update_label(state, wall_time, rng, is_resumed=self._needs_gap)
         self._has_adopted, self._model_digest = False, state.compute_joined_digest()
         self._counted_sync_at = -math.inf
         self._pace = Pace(context)
@@ -132,7 +131,9 @@ class Engine:
         metrics = metrics or MetricsState(clock, connections, rng, settings.metrics_window_s, counters)
         self.metrics = MetricsExchange(context, metrics, neighbors, trackers[0], get_keys, list_contacts)
         self._offers = OfferRouter(context, self._stripes, self.metrics.collector)
-        self.steps = Steps(context, self._stripes, self._joins, self._activity, self._min_label)
+        self.steps = Steps(
+            context, self._stripes, self._joins, self._activity, choose_step_label(state, wall_time, rng)
+        )
         self._handover = Handover(context, neighbors, self._joins, self._stripes)
 
     @property
@@ -280,9 +281,10 @@ class Engine:
         context, indexes = self._context, (update_index, update_index)
         assert context.state.has_joined and update_index > 0, "an update follows the join, which has index 0"
         leaves_gap, self._needs_gap = self._needs_gap, False
-        if leaves_gap:
-            kind = RunKind.CURRENT if self.is_current else RunKind.OFFLINE
-            self._min_label = draw_range_start(self._min_label, kind, context.rng) + 1
+        for index, log in enumerate(context.state.logs):
+            # An adoption may be unsealed, and its entry would cover the gap.
+            if leaves_gap and log.unsealed_indexes is not None:
+                seal_entry(context, index)
         weight = to_float(context.state.weight_units)
         context.save_record(ContributionAdded(delta, weight, indexes, self._min_label, leaves_gap))
         context.clock.schedule(context.clock.now)

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 import numpy as np
 
 from pushsum.accounts.joins import JoinMap, encode_joins
-from pushsum.accounts.records import JoinsMerged, StepDropped, StepSaved
+from pushsum.accounts.records import AccountInstalled, BlockApplied, EntryAdded, JoinsMerged, StepDropped, StepSaved
 from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState, apply_record
+from pushsum.storage.migrations.format3_gaps import unseal_foreign_entries
 from pushsum.storage.migrations.format3_steps import apply_step_record, convert_steps
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
@@ -31,6 +32,8 @@ def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
         case ReplicaChanged(StepSaved() | StepDropped() as step_record):
             apply_step_record(state.replica, step_record)
             return
+        case ReplicaChanged(AccountInstalled() | BlockApplied() | EntryAdded() as account_record):
+            unseal_foreign_entries(state.replica, account_record)
         case ReplicaChanged(JoinsMerged(data)) if data:
             record = ReplicaChanged(JoinsMerged(encode_joins(_convert_joins(JoinMap(bytes(data[:-1]), data[-1])))))
     apply_record(state, record)

@@ -1,62 +1,39 @@
-"""The gaps in one author's labels, which keep the updates of an unnoticed copy of its disk apart from the original's.
+"""Format 3 filled old gaps in an author's labels. A restored disk whose range lay in one gave its entry new labels."""
 
-A resumed run starts its labels at a random one, and leaves those before it unused. Two disks with one id thus issue
-disjoint ranges, whatever their clocks. Each gap costs a row of the manifest, so the author fills its oldest ones with
-entries of no mass, and a copy's range may then lie in one of those. The copy notices that, since its gap is closed.
-The last bits of a range's start show its `RunKind`.
-"""
+from dataclasses import replace
 
-import enum
-import random
-from collections.abc import Sequence
-
+from pushsum.accounts.author_log import Entry
 from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.records import AccountInstalled, BlockApplied, EntryAdded, apply_record
+from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.sums import decode_mass
 
-# More labels than a run issues.
-MIN_JUMP = 2**20
-_KIND_MODULUS = 64
-
-
-class RunKind(enum.IntEnum):
-    """The state of the estimate at a run's first update. A run that is current has seen its original's labels."""
-
-    CURRENT = 0
-    OFFLINE = _KIND_MODULUS // 2
+# The range of a run that was not current at its first update starts at this remainder.
+_KIND_MODULUS, _OFFLINE_KIND = 64, 32
+_KEPT_GAP_COUNT = 3
 
 
-# The gaps of each kind that stay open beside that of the latest run of the kind.
-_KEPT_COUNTS = {RunKind.CURRENT: 0, RunKind.OFFLINE: 3}
+def unseal_foreign_entries(state: ReplicaState, record: AccountInstalled | BlockApplied | EntryAdded) -> None:
+    """Unseal the entries whose labels the accounts have from another disk once `record` is applied."""
+    index = record.stripe_index
+    entries = [each for each in state.logs[index].entries if each.gap_start is not None]
+    if not (entries := [each for each in entries if each.entry_id.start % _KIND_MODULUS == _OFFLINE_KIND]):
+        return
+    applied = replace(state, accounts=list(state.accounts), logs=list(state.logs))
+    apply_record(applied, record)
+    for entry in entries:
+        if entry.update_indexes and _is_foreign(entry, applied.accounts[index].total.manifest):
+            log = state.logs[index]
+            log = replace(log, entries=tuple(each for each in log.entries if each is not entry))
+            state.logs[index] = log.add_mass(decode_mass(entry.data, state.stripes[index].bounds), entry.update_indexes)
+            state.is_forked = True
 
 
-def draw_range_start(min_label: int, kind: RunKind, rng: random.Random) -> int:
-    return ((min_label + rng.randrange(MIN_JUMP)) // _KIND_MODULUS + 1) * _KIND_MODULUS + kind
-
-
-def list_gaps_to_fill(
-    manifest: Manifest, author_id: int, start: int, held: Sequence[Manifest]
-) -> list[tuple[int, int]]:
-    """Return the gaps that are too old once a range begins at `start`. None has labels of the entries `held`."""
-    kind = RunKind(start % _KIND_MODULUS)
-    gaps = [
-        gap
-        for gap in _list_gaps(manifest, author_id, kind)
-        if gap[1] < start and not any(each.count_labels(author_id, *gap) for each in held)
-    ]
-    return gaps[: max(0, len(gaps) - _KEPT_COUNTS[kind])]
-
-
-def is_range_foreign(manifest: Manifest, author_id: int, start: int) -> bool:
-    """Return whether another disk has issued the labels of `manifest` at `start`, before which this one left a gap.
-
-    If the gap is older than all that are kept, the original may have had the same one, and filled it.
-    """
-    if start % _KIND_MODULUS != RunKind.OFFLINE or not manifest.count_labels(author_id, start - 1, start):
+def _is_foreign(entry: Entry, manifest: Manifest) -> bool:
+    author_id, start = entry.entry_id.author_id, entry.entry_id.start
+    if not manifest.count_labels(author_id, start - 1, start):
         return False
-    gaps = _list_gaps(manifest, author_id, RunKind.OFFLINE)
-    return len(gaps) < _KEPT_COUNTS[RunKind.OFFLINE] or gaps[0][1] < start
-
-
-def _list_gaps(manifest: Manifest, author_id: int, kind: RunKind) -> list[tuple[int, int]]:
     ranges = manifest.touched.list_ranges(author_id)
-    gaps = zip([0, *(stop for _, stop in ranges)], (start for start, _ in ranges), strict=False)
-    return [(start, stop) for start, stop in gaps if start < stop and stop % _KIND_MODULUS == kind]
+    gaps = zip([0, *(stop for _, stop in ranges)], (first for first, _ in ranges), strict=False)
+    gap_stops = [stop for first, stop in gaps if first < stop and stop % _KIND_MODULUS == _OFFLINE_KIND]
+    return len(gap_stops) < _KEPT_GAP_COUNT or gap_stops[0] < start
