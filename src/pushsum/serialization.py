@@ -14,6 +14,7 @@ Remote data may come from a later release, so fields after a dataclass's last kn
 data they are an error, since the next snapshot would drop them.
 """
 
+import contextlib
 import dataclasses
 import enum
 import json
@@ -48,6 +49,8 @@ _JSON_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False, al
 _MIN_COMPRESSED_SIZE_BYTES = 640
 # zlib's level, method, window bits and memory level. Its defaults clear 256 kB for each header.
 _COMPRESSION_PARAMETERS = 6, zlib.DEFLATED, 10, 5
+# A report has a dict with the accounts of each stripe, and every destroyed owner leaves one.
+_MIN_PACKED_PAIR_COUNT = 1024
 # JSON holds these as they are, so most fields need no call to an encoder or decoder.
 _PLAIN_TYPES = (int, str, bool)
 
@@ -152,7 +155,8 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
     if origin is list or (origin is tuple and arguments[-1] is Ellipsis):
         return _compile_collection(origin, *_compile(arguments[0], is_remote), iter)
     if origin is dict:
-        return _compile_collection(dict, *_compile(types.GenericAlias(tuple, arguments), is_remote), dict.items)
+        pairs = _compile_collection(dict, *_compile(types.GenericAlias(tuple, arguments), is_remote), dict.items)
+        return _compile_packed_dict(*pairs) if is_remote and arguments == (int, int) else pairs
     if origin is tuple:
         return _compile_product(arguments, len(arguments), partial(_check_length, len(arguments)), tuple, is_remote)
     if issubclass(annotation, tuple):
@@ -173,6 +177,25 @@ def _compile_collection(
         lambda value, buffers: [encode(element, buffers) for element in get_items(value)],
         lambda tree, buffers: container([decode(element, buffers) for element in _check_type(tree, list)]),
     )
+
+
+def _compile_packed_dict(encode_pairs: _Encoder, decode_pairs: _Decoder) -> tuple[_Encoder, _Decoder]:
+    """A long dict of integers is a buffer of i64 pairs, since the size of a remote header is limited."""
+
+    def encode_dict(value: Any, buffers: _Buffers) -> Any:
+        pairs = encode_pairs(value, buffers)
+        if len(pairs) >= _MIN_PACKED_PAIR_COUNT:
+            with contextlib.suppress(OverflowError):
+                return _add_buffer(np.array(pairs, "<i8").tobytes(), buffers)
+        return pairs
+
+    def decode_dict(tree: Any, buffers: list[memoryview]) -> Any:
+        if type(tree) is not int:
+            return decode_pairs(tree, buffers)
+        values = np.frombuffer(buffers[tree], "<i8")
+        return dict(zip(values[::2].tolist(), values[1::2].tolist(), strict=True))
+
+    return encode_dict, decode_dict
 
 
 def _compile_product(

@@ -213,6 +213,14 @@ def test_cache_evicts_by_count_and_size():
     assert [cache.get(key) for key in "abc"] == ["a", None, None]
 
 
+def test_an_oversized_reply_refuses_the_call_and_does_not_stop_the_callee():
+    network = Network()
+    call = start_call(network)
+    wait_for_request(network).send_reply(bytes(MAX_BODY_SIZE_BYTES + 1))
+    network.run_for(PERIOD_S)
+    assert call.state is CallState.REFUSED
+
+
 def test_oversized_arguments_raise():
     for body_size_bytes, payloads in [
         (MAX_BODY_SIZE_BYTES + 1, []),

@@ -16,11 +16,10 @@ All values are immutable, so a caller detects a change by identity.
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
-from itertools import combinations
 from typing import Annotated
 
 from pushsum.accounts.increments import decode_increments, encode_increments
-from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.manifest import Manifest, unite_manifests
 from pushsum.accounts.sums import (
     RESUMED_ACCOUNT_ID,
     Height,
@@ -189,8 +188,14 @@ class AccountSet:
         return {key: each for account in self.by_id.values() for key, each in account.head.remainders.items()}
 
     @cached_property
+    def _final_union(self) -> tuple[Manifest, bool]:
+        """The union of the final manifests, and whether any two overlap. `_extend_account` passes it on."""
+        return unite_manifests(account.final.manifest for account in self.by_id.values())
+
+    @cached_property
     def final_header(self) -> SumHeader:
-        return reduce(SumHeader.unite, (account.final.header for account in self.by_id.values()), SumHeader())
+        headers = (replace(account.final.header, manifest=Manifest()) for account in self.by_id.values())
+        return replace(reduce(SumHeader.unite, headers, SumHeader()), manifest=self._final_union[0])
 
     @cached_property
     def viable_sums(self) -> dict[int, Sum]:
@@ -241,8 +246,7 @@ class AccountSet:
         return next((each for each in models if each and each.digest == digest), None)
 
     def has_duplicate_entry(self) -> bool:
-        finals = (account.final.manifest for account in self.by_id.values())
-        return any(first.overlaps(second) for first, second in combinations(finals, 2))
+        return self._final_union[1]
 
     def list_owned_ids(self, peer_id: int) -> list[int]:
         return sorted(self._ids_by_owner.get(peer_id, ()))
@@ -349,7 +353,12 @@ class AccountSet:
             final = _add_disjoint(final, added, name)
         if final.header.open_joins:
             final = replace(final, header=replace(final.header, open_joins=final.header.find_missing_joins()))
-        return self.install_account(Account(head, final, tentative, absorbed_ids), is_own=is_own)
+        account = Account(head, final, tentative, absorbed_ids)
+        if len(self.by_id) > 1 and not (block.absorbed or block.promoted_keys):
+            growth = Manifest() if block.added.doubts else block.added.manifest
+            if (extended := self._extend_account(account, growth)) is not None:
+                return extended
+        return self.install_account(account, is_own=is_own)
 
     def install_account(self, account: Account, *, is_own: bool = False) -> "AccountSet":
         """Return the replica with `account` in place of its older state, and of the accounts that it has absorbed."""
@@ -358,6 +367,9 @@ class AccountSet:
             raise ProtocolError(f"height {account.head.height} of account {account_id:x} is not newer than this peer's")
         replaced_ids = {account_id, *account.absorbed_ids}
         others = {key: each for key, each in self.by_id.items() if key not in replaced_ids}
+        rest = self if len(others) == len(self.by_id) else AccountSet(others)
+        if (extended := rest._extend_account(account, account.final.manifest)) is not None:
+            return extended
         for other in others.values():
             if not is_own and _is_superseded(account, other):
                 raise AccountForkError(
@@ -365,6 +377,20 @@ class AccountSet:
                 )
         others = {key: each for key, each in others.items() if not _is_superseded(each, account)}
         return AccountSet(others | {account_id: account.convert_masses(narrow_mass)})
+
+    def _extend_account(self, account: Account, growth: Manifest) -> "AccountSet | None":
+        """Return the replica with `account`, which adds the final entries `growth`, or None if any accounts overlap.
+
+        This takes one pass over the manifests, however many accounts destroyed owners have left.
+        """
+        union, has_overlap = self._final_union
+        if has_overlap or union.overlaps(growth):
+            return None
+        account_id = account.head.account_id
+        others = {key: each for key, each in self.by_id.items() if key != account_id}
+        extended = AccountSet(others | {account_id: account.convert_masses(narrow_mass)})
+        vars(extended)["_final_union"] = union | growth, False
+        return extended
 
 
 def _is_superseded(account: Account, other: Account) -> bool:

@@ -2,6 +2,7 @@
 
 import struct
 from bisect import bisect_left, bisect_right
+from collections import deque
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import cached_property
@@ -180,6 +181,16 @@ class Manifest:
         values = memoryview(self.data).cast("Q")
         first_index = bisect_left(author_ids := values[::3], author_id)
         return bisect_left(values[1::3], start, first_index, bisect_right(author_ids, author_id, first_index))
+
+
+def unite_manifests(manifests: Iterable[Manifest]) -> tuple[Manifest, bool]:
+    """Return the union of `manifests`, and whether any two overlap. It merges them as a balanced tree."""
+    queue, has_overlap = deque(sorted(filter(None, manifests), key=lambda each: len(each.data))), False
+    while len(queue) > 1:
+        first, second = queue.popleft(), queue.popleft()
+        has_overlap = has_overlap or first.overlaps(second)
+        queue.append(first | second)
+    return queue[0] if queue else Manifest(), has_overlap
 
 
 def view_rows(data: bytes) -> Array:

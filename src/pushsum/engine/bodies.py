@@ -15,9 +15,11 @@ from pushsum.wire.messages.shares import CallBody
 
 # The plan for a holder of 25,000 authors has 2 MB.
 _MAX_HEADER_SIZE_BYTES = 4 << 20
-# A mass takes at most 8 bytes a value and a header for each tensor. The joins of 500,000 peers take 28 MB.
+# A mass takes at most 8 bytes a value and a header for each tensor.
 _MAX_BYTES_PER_VALUE = 9
 _MIN_PAYLOAD_LIMIT_BYTES = 32 << 20
+# Manifests and the map of joins have a row for every peer that has ever joined. This is enough for 20 million.
+_MAX_TABLE_SIZE_BYTES = 2 << 30
 _SERIALIZER: Serializer[CallBody] = Serializer(CallBody, _MAX_HEADER_SIZE_BYTES)
 _check_body = compile_check(CallBody)
 
@@ -50,4 +52,5 @@ def create_calls(
         encode_body,
         lambda data: decode_body(data, stripe_count),
         max_size_bytes,
+        max_table_size_bytes=_MAX_TABLE_SIZE_BYTES,
     )

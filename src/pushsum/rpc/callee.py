@@ -4,6 +4,7 @@ A call is open until it is refused, answered inline, released or expired. Its ke
 repeated request gets the cached reply or a refusal, and is not delivered again.
 """
 
+import logging
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
@@ -28,6 +29,7 @@ from pushsum.wire.messages.calls import (
     CallStatusCode,
 )
 
+_logger = logging.getLogger(__name__)
 MAX_OPEN_REQUEST_COUNT = 8192
 MAX_FINISHED_REQUEST_COUNT = 32768
 MAX_CACHED_REPLY_COUNT = 16384
@@ -158,9 +160,15 @@ class Callee(Generic[B]):
             self.enqueue_request(entry.stage)
 
     def _answer_call(self, key: _CallKey, body: B, payloads: Sequence[bytes]) -> RequestState:
-        self._store.check_outbound(payloads)
-        entry, connections = self._open[key], self._transport.connections
-        reply = CallReply(key.call_id, self._store.pin_content(self._encode(body), payloads))
+        entry, connections, data = self._open[key], self._transport.connections, self._encode(body)
+        try:
+            self._store.check_outbound(payloads)
+            reply = CallReply(key.call_id, self._store.pin_content(data, payloads))
+        except ValueError as error:
+            # Another peer's request must not stop this one.
+            _logger.error("Refused a call, whose %s is too large: %s", type(body).__name__, error)
+            self._refuse_call(key)
+            return RequestState.REFUSED
         self._send_response(connections.get_by_contact(entry.sender), reply)
         if reply.content.references:
             entry.reply = reply

@@ -52,15 +52,18 @@ class Calls(Generic[B]):
         decode: Callable[[Buffer], B],
         max_payload_size_bytes: int,
         wrap_message: Callable[[CallMessage], Message] = lambda message: message,
+        *,
+        max_table_size_bytes: int = 0,
     ) -> None:
         """`decode` must raise ProtocolError for a malformed body.
 
-        `wrap_message` is applied to each outbound message, so that two instances can share `connections`.
+        `wrap_message` is applied to each outbound message, so that two instances can share `connections`. A body or a
+        payload may also have up to `max_table_size_bytes`, for data that grows with the swarm's history.
         """
         transport = Transport(clock, connections, counters, wrap_message)
         self._counters = counters
         self._own_peer_id = own_peer_id
-        self._store = PayloadStore(transport, max_payload_size_bytes)
+        self._store = PayloadStore(transport, max_payload_size_bytes, max_table_size_bytes)
         self._downloads = Downloads(transport, self._store)
         first_call_id = rng.getrandbits(_FIRST_CALL_ID_BITS)
         self._caller: Caller[B] = Caller(transport, self._store, self._downloads, encode, decode, first_call_id)

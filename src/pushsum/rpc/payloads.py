@@ -52,9 +52,11 @@ def compute_reference(data: bytes) -> PayloadReference:
 class PayloadStore:
     """The complete payloads: those that open calls have pinned, and the cached ones."""
 
-    def __init__(self, transport: Transport, max_payload_size_bytes: int) -> None:
+    def __init__(self, transport: Transport, max_payload_size_bytes: int, max_table_size_bytes: int = 0) -> None:
         self._transport = transport
         self.max_payload_size_bytes = max_payload_size_bytes
+        self._body_limit_bytes = max(MAX_BODY_SIZE_BYTES, max_table_size_bytes)
+        self._payload_limit_bytes = max(max_payload_size_bytes, max_table_size_bytes)
         self.cache_capacity_bytes = max(MIN_CACHE_CAPACITY_BYTES, CACHE_CAPACITY_PAYLOADS * max_payload_size_bytes)
         self._cache = ExpiringCache[PayloadReference, bytes](MAX_CACHED_PAYLOAD_COUNT, self.cache_capacity_bytes)
         # Reference -> (data, pin count). The limits on open calls and requests bound it.
@@ -74,21 +76,21 @@ class PayloadStore:
         """Raise ValueError if `payloads` exceeds the limit on their count or on the size of one."""
         if len(payloads) > MAX_PAYLOAD_COUNT:
             raise ValueError(f"payloads must have at most {MAX_PAYLOAD_COUNT} elements, got {len(payloads)}")
-        if (size_bytes := max(map(len, payloads), default=0)) > self.max_payload_size_bytes:
-            raise ValueError(f"a payload must have at most {self.max_payload_size_bytes} bytes, got {size_bytes}")
+        if (size_bytes := max(map(len, payloads), default=0)) > self._payload_limit_bytes:
+            raise ValueError(f"a payload must have at most {self._payload_limit_bytes} bytes, got {size_bytes}")
 
     def check_inbound(self, content: CallContent) -> None:
         """Raise ProtocolError if the body or a payload of `content` exceeds its size limit."""
         body_size_bytes, *payload_sizes = (
             len(part.data) if isinstance(part, InlinePayload) else part.size_bytes for part in content.parts
         )
-        check_range("the size of a body", body_size_bytes, 0, MAX_BODY_SIZE_BYTES)
-        check_range("the size of a payload", max(payload_sizes, default=0), 0, self.max_payload_size_bytes)
+        check_range("the size of a body", body_size_bytes, 0, self._body_limit_bytes)
+        check_range("the size of a payload", max(payload_sizes, default=0), 0, self._payload_limit_bytes)
 
     def pin_content(self, body: bytes, payloads: Sequence[bytes]) -> CallContent:
         """Return the wire form of `body` and `payloads`, and serve what is not inline until `unpin_content`."""
-        if len(body) > MAX_BODY_SIZE_BYTES:
-            raise ValueError(f"the encoded body must have at most {MAX_BODY_SIZE_BYTES} bytes, got {len(body)}")
+        if len(body) > self._body_limit_bytes:
+            raise ValueError(f"the encoded body must have at most {self._body_limit_bytes} bytes, got {len(body)}")
         parts: list[CallPart] = []
         available_bytes = MAX_TOTAL_INLINE_SIZE_BYTES
         for data in (body, *payloads):
