@@ -14,3 +14,17 @@ end, which dilutes other peers' steps. Letting a lone peer sum rounds into one u
 instead of the mean of 2.33 (W216). With `weight` they give the mean, so it is required.
 
 **Overhead.** One run of `benchmarks/training_job.py` on a busy machine: 10 to 13 ms a round for 1,000 parameters, and 132 to 169 ms for 5M.
+
+## One step for each round
+
+**Problem.** The job first saved as `step()` does: while a step was unpublished, later rounds were deferred and averaged. Five bugs came from that (L400, W401, W402, L403, W404).
+
+**Choice.** A round is saved as one step or undone, and the job starts none while two steps are unpublished. The result is derived from those outcomes.
+
+| Option | Why not |
+|---|---|
+| No round until the last step is published | Training and publishing would no longer overlap. A round of 8 s and a publication of 10 s would make 0.55 steps a round. |
+| Train on offline, and queue a step for each round | The queue counts as its sum, from a base that the swarm has left, and takes a step's bytes of disk for each round. |
+| Save a round at once, without the wait for the previous step | The log would usually have two steps, so that none could be lent, and stripes would offer different ones. |
+
+These were reasoned, not measured. A job without a budget used to reach `max_round_count` offline. It now needs another end, so it returns `blocked` unless it has a deadline.

@@ -18,3 +18,5 @@ of zero. Both are expected failures.
 
 No fix is possible for them. In both, the trainer sees only `load_state_dict(values)` and `step()`. A loop that has trained a copy
 to the same `values` makes the same calls, and is promised to be submitted.
+
+**The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart, and passes.

@@ -42,3 +42,5 @@ A schedule-free `train()` after a swap in evaluation mode moved the iterate; it 
 
 **Why an unreachable copy has no fix.** A loop that writes `master` to the model and a solver that converges to the local optimum `master`
 give the trainer the same values in the same calls. The second must be submitted, so no rule can withhold the first.
+
+**The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart, and passes.

@@ -19,3 +19,5 @@ such a pair stays. Other state restarts from the weights; for MADGRAD, `x0` is s
 **What remains.** State from another run does not say which weights it belongs to. Its offset is the sum of a lead and of the swarm's
 progress since, and keeping it would undo that progress. So the lead, which no `step_count` has included, is dropped.
 `test_state_from_an_earlier_trainer_keeps_its_lead` is an expected failure.
+
+**The correct loop.** A run that ended with no lead, after which the swarm moved by the opposite amount, leaves the same state and weights. Keeping the offset would undo the swarm's move. `tests/training/test_ambiguous_loops.py` has it, and passes.

@@ -19,3 +19,5 @@ of steps zero (`test_an_origin_restarts_from_other_weights`). That costs their m
 
 **What remains.** In PyTorch, the sums of COCOB and TRAC have no common names, so their origin keeps its offset.
 `test_an_unknown_origin_that_is_restored_alone_follows_the_weights` is an expected failure.
+
+**The correct loop.** An origin whose offset the optimizer's own steps have made has the same values, and must keep it. Only the sum of those steps differs, and reading it would need each optimizer's private names. `tests/training/test_ambiguous_loops.py` has it, and passes.

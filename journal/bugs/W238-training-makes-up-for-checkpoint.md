@@ -14,3 +14,5 @@
 
 **What remains.** The training before that `step()` starts from the old weights, which matters if the loop rarely calls it. Dropping it would
 lose honest training after every harmless replacement. `test_the_first_step_does_not_make_up_for_a_restored_checkpoint` is an expected failure.
+
+**The correct loop.** A loop that takes its gradient at perturbed weights, as sharpness-aware minimization does, makes the same calls with the same values, and its step must count. `tests/training/test_ambiguous_loops.py` has it, and passes.

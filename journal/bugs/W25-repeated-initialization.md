@@ -19,3 +19,5 @@
 
 No fix is possible there. The trainer sees one step in which a flag and a tensor have changed, as it does if an honest first step
 sets the flag of a recurrent state. Dropping that step would lose all training of a loop with one `step()` a run.
+
+**The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart, and passes.

@@ -1,4 +1,4 @@
-# W298: both copies of a directory submitted a trainer's deferred progress (open)
+# W298: both copies of a directory submitted a trainer's deferred progress
 
 **Found by.** A language model's independent check on real processes.
 
@@ -7,6 +7,9 @@
 **Cause.** Deferred progress is in the checkpoint, and has no label until it is submitted. Each copy's trainer submits it under its own `update_id`.
 The id from [W72](W72-deferred-progress-twice.md) only protects trainers that share a checkpoint.
 
-**Why it is open.** A trainer could discard the progress once `rollback_count` has changed. That would lose saved training whenever a directory is merely moved to another disk.
+**Fix.** State without a label does not survive a detected copy. The deferral records `rollback_count`, and a trainer that finds another count discards it, with a warning and in `stale_updates`.
+A job defers only a round that its budget has refused.
 
-**Test.** `test_deferred_progress_counts_once_after_its_disk_is_copied` is expected to fail if both copies resume. It passes if either one does.
+**Cost.** A directory that is moved by copying loses its deferred progress, which is worth at most one step and has no receipt. That had kept the bug open at first.
+
+**Test.** `test_deferred_progress_counts_once_after_its_disk_is_copied`.

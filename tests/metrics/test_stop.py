@@ -40,6 +40,21 @@ def test_a_peer_that_stops_hands_over_its_open_window(method):
     assert {name: value.mean for name, value in window.metrics.items()} == {"loss": expected_mean, "only on d": 7}
 
 
+@pytest.mark.parametrize("paused_name", "bcd")
+def test_a_short_close_hands_over_in_time_although_a_neighbor_is_silent(paused_name):
+    swarm = create_fleet("abcde")
+    expected_mean = record_losses(swarm, "abcde")
+    swarm.run_rounds(1)
+    swarm.devices[paused_name].pause()
+    for _ in range(50):
+        swarm.devices["e"].call(lambda core, now: core.hand_over_metrics(now, 0.5))
+        swarm.scheduler.run_for(0.01)
+    swarm.devices["e"].close()
+    swarm.devices[paused_name].resume()
+    run_until_round(swarm, 18.1)
+    assert read_loss(swarm, "a", 6) == (expected_mean, 15)
+
+
 @pytest.mark.parametrize("is_collector", [False, True])
 @pytest.mark.parametrize("method", METHODS)
 @pytest.mark.parametrize("stop_round", [6.001, 6.5, 7.005, 7.012, 7.5, 11.9])

@@ -1,9 +1,10 @@
 """Steps that a loop takes after `interrupt` or a cut-off, in the simulator."""
 
+import numpy as np
 import pytest
 
-from tests.protocol.faults import expect_failure
-from tests.protocol.support import restart_peer
+from pushsum.training.interruption import CallInterruptedError, Waiter
+from tests.protocol.support import add_peer, restart_peer
 from tests.training.simulated_peer import Phone, create_swarm
 
 
@@ -54,15 +55,7 @@ def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm
     assert read_trained_distance(swarm) == pytest.approx(1)
 
 
-@pytest.mark.parametrize(
-    "resumed_names",
-    [
-        ["a"],
-        ["copy"],
-        pytest.param(["a", "copy"], marks=expect_failure("W298: each copy submits it under its own update_id")),
-    ],
-    ids="+".join,
-)
+@pytest.mark.parametrize("resumed_names", [["a"], ["copy"], ["a", "copy"]], ids="+".join)
 def test_deferred_progress_counts_once_after_its_disk_is_copied(monkeypatch, swarm, resumed_names):
     swarm.network.set_partition({"a"})
     restart_peer(swarm, "a")
@@ -72,6 +65,75 @@ def test_deferred_progress_counts_once_after_its_disk_is_copied(monkeypatch, swa
     swarm.network.heal()
     for name in resumed_names:
         swarm.run_rounds(10)
-        Phone(monkeypatch, swarm, name)
-    # The copy's step alone counts half, since it shares the divisor with the step weight that "a" has announced.
-    assert read_trained_distance(swarm) == pytest.approx(0.75, abs=0.26)
+        assert Phone(monkeypatch, swarm, name).trainer.counters["stale_updates"] == (name == "copy")
+    assert read_trained_distance(swarm) == pytest.approx(int("a" in resumed_names))
+
+
+def test_an_earlier_runs_stale_progress_takes_no_new_training_with_it(monkeypatch):
+    swarm = create_swarm("abc", small_batch_policy="hold", min_aggregation_count=3)
+    Phone(monkeypatch, swarm, "a", mix_timeout_rounds=0).take_steps(2, 4.0)
+    swarm.devices["a"].stop()
+    swarm.run_rounds(50)
+    swarm.devices["a"].start()
+    swarm.run_rounds(5)
+    # The first step still waits for a batch, so this one is deferred too.
+    phone = Phone(monkeypatch, swarm, "a", mix_timeout_rounds=0)
+    phone.take_steps(1, 0.5)
+    for name in "bc":
+        Phone(monkeypatch, swarm, name).take_steps(1)
+    swarm.run_rounds(5)
+    assert phone.trainer.synchronize()
+    assert phone.updates[0][0]["w"] == pytest.approx(0.5)
+
+
+def test_a_load_under_deferred_progress_is_no_further_interval(monkeypatch):
+    swarm = create_swarm("abc", small_batch_policy="hold", min_aggregation_count=3)
+    phone, step = Phone(monkeypatch, swarm, "a", mix_timeout_rounds=0), np.random.default_rng(0).normal(size=8) / 100
+    phone.take_steps(2, step)
+    # A join changes the estimate while the first step waits for a batch. Loading that rounds the deferred progress.
+    add_peer(swarm, "d", 1000.0)
+    swarm.run_rounds(5)
+    phone.trainer._load_latest_estimate()
+    assert phone.trainer.counters["deferred_updates"] == 1 and phone.model["w"][0] > 100
+    for name in "bc":
+        Phone(monkeypatch, swarm, name).take_steps(1)
+    swarm.run_rounds(5)
+    phone.trainer._load_latest_estimate()
+    assert phone.updates[1][0]["w"] == pytest.approx(step)
+
+
+def test_a_new_trainer_counts_an_earlier_ones_step_that_was_dropped(monkeypatch):
+    swarm = create_swarm("abc", staleness_limit_rounds=5)
+    other, phone = (Phone(monkeypatch, swarm, name) for name in "ba")
+    phone.trainer.interrupt()
+    phone.take_steps(1)
+    assert phone.trainer.synchronize()
+    swarm.devices["a"].stop()
+    other.take_steps(30, 0.01)
+    swarm.devices["a"].start()
+    swarm.run_rounds(10)
+    assert swarm.devices["a"].get_receipt(phone.updates[0][1].update_id).scale == 0
+    assert Phone(monkeypatch, swarm, "a").trainer.counters["stale_updates"] == 1
+
+
+def test_a_suspend_whose_last_progress_is_stale_returns_false(monkeypatch, swarm):
+    phone = Phone(monkeypatch, swarm, "a")
+    phone.model["w"] += 1
+    swarm.run_rounds(50)
+    assert not phone.trainer.suspend(100)
+    assert read_trained_distance(swarm) == pytest.approx(0)
+
+
+@pytest.mark.parametrize("method_name", ["synchronize", "suspend"])
+def test_an_interrupt_during_the_last_save_does_not_abandon_it(monkeypatch, swarm, method_name):
+    def run_call(waiter, function):
+        waiter.interrupt_event.set()
+        if not waiter._finishes_calls:
+            raise CallInterruptedError("the trainer was interrupted before the peer answered")
+        return function()
+
+    phone = Phone(monkeypatch, swarm, "a", steps_per_update=10)
+    phone.take_steps(3)
+    monkeypatch.setattr(Waiter, "run_call", run_call)
+    getattr(phone.trainer, method_name)()
+    assert read_trained_distance(swarm) == pytest.approx(3)

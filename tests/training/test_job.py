@@ -1,5 +1,6 @@
 """`run_training_job` on real peers, with the scenarios in which `step()` submits something other than training."""
 
+import contextlib
 import gc
 import threading
 import time
@@ -18,7 +19,7 @@ UNPACED = pushsum.TrainerSettings(min_update_interval_rounds=0)
 def run_job(tmp_path, credentials_path):
     defaults = {"credentials": credentials_path, "listen": "127.0.0.1:0", "max_round_count": 1, "settings": UNPACED}
     return lambda *arguments, **options: pushsum.run_training_job(
-        tmp_path / "data", *arguments, weight=10, **defaults | options
+        tmp_path / "data", *arguments, **defaults | {"weight": 10} | options
     )
 
 
@@ -101,6 +102,39 @@ def test_a_partial_round_is_not_saved(run_job, monkeypatch, ending):
 def test_the_transformed_update_is_submitted(run_job):
     result = run_job(create_model(), add_one, max_round_count=2, transform_update=lambda delta: {"w": delta["w"] / 4})
     assert result.estimate.tensors["w"].tolist() == [1.5] * 4
+
+
+@pytest.mark.parametrize(("clip_norm", "is_refused"), [(1.0, False), (1.01, True)])
+def test_an_update_that_is_clipped_to_the_swarms_limit_is_accepted(run_job, swarm_factory, clip_norm, is_refused):
+    def train_round(model, context):
+        model["w"] += rng.standard_normal(4096, np.float32)
+        return 10
+
+    def clip_update(delta):
+        return {"w": delta["w"] * (clip_norm / np.linalg.norm(delta["w"]))}
+
+    rng, swarm = np.random.default_rng(0), swarm_factory(max_update_norm=1.0, staleness_limit_rounds=10**6)
+    options = {"credentials": swarm.enroll_device(), "transform_update": clip_update, "max_round_count": 20}
+    with pytest.raises(pushsum.InvalidInputError, match="max_update_norm") if is_refused else contextlib.nullcontext():
+        assert run_job({"w": rng.standard_normal(4096, np.float32)}, train_round, **options).counters["updates"] == 20
+
+
+@pytest.mark.parametrize("options", [{"weight": 0}, {"evaluate": lambda _: np.nan}, {"evaluate": lambda _: 0 / 0}])
+def test_a_phone_without_examples_ends_cleanly(run_job, options):
+    result = run_job(create_model(), lambda *_: 0, **options)
+    assert (result.end_reason, result.counters["updates"], result.is_published) == ("no_examples", 0, True)
+
+
+def test_a_diverged_round_is_undone_and_reported_and_its_examples_are_not_repeated(run_job):
+    def train_round(model, context):
+        add_one(model, context)
+        model["w"] += 1e9
+        model["head"] += 1
+        return 10
+
+    result = run_job(create_model() | {"head": np.zeros(1)}, train_round, exclude=["head"])
+    assert (result.counters["diverged_updates"], result.is_published, result.model["head"]) == (1, False, 0)
+    assert run_job(create_model(), add_one, max_round_count=0).user_state == result.user_state == {"count": 1}
 
 
 @pytest.mark.parametrize("key", ["z", "x0"])

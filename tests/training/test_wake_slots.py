@@ -97,9 +97,8 @@ def test_16_phones_that_start_minutes_late_fill_every_batch(monkeypatch):
 def test_a_step_without_a_batch_ends_the_job_and_is_published_in_the_next_slot(monkeypatch):
     jobs = JobFleet(monkeypatch, 8, small_batch_policy="hold")
     results = jobs.run_slot([0, 60, 120], deadline_s=math.inf, settings=TrainerSettings(budget_timeout_rounds=3))
-    assert {(each.end_reason, each.is_published, each.counters["updates"]) for each in results} == {
-        ("blocked", False, 1)
-    }
+    outcomes = {(each.end_reason, each.is_published, each.round_count, each.counters["updates"]) for each in results}
+    assert outcomes == {("blocked", False, 2, 2)}
     results = jobs.run_slot([0] * 8, max_round_count=1)
     assert [each.is_published for each in results] == [False] * 3 + [True] * 5
     assert jobs.fleet.checker.batch_sizes == [8, 8]
@@ -122,3 +121,21 @@ def test_first_steps_without_a_weight_count_as_their_mean(monkeypatch):
     join_threads(jobs.swarm, threads)
     assert [each.future.result().round_count for each in threads] == [1] * 3
     assert jobs.fleet.get_estimate() == pytest.approx(1, rel=1e-2)
+
+
+def test_a_job_without_a_deadline_saves_two_rounds_offline_and_is_then_blocked(monkeypatch):
+    fleet = JobFleet(monkeypatch, 1)
+    monkeypatch.setattr(BudgetedPeer, "get_status", SimulatedPeer.get_status)
+    fleet.swarm.network.set_partition({"phone0"})
+    result = fleet.run_job("phone0", schedule=None, deadline_s=math.inf, max_round_count=100)
+    assert (result.end_reason, result.round_count, result.counters["updates"]) == ("blocked", 2, 2)
+
+
+@pytest.mark.parametrize("counter_name", ["exposed_steps", "exposed_uploads"])
+def test_a_job_warns_of_exposure_only_for_steps(monkeypatch, caplog, counter_name):
+    def get_status(peer):
+        return dataclasses.replace(SimulatedPeer.get_status(peer), counters={counter_name: 1})
+
+    monkeypatch.setattr(BudgetedPeer, "get_status", get_status)
+    JobFleet(monkeypatch, 1).run_slot([0], max_round_count=0)
+    assert ("were exposed" in caplog.text) == (counter_name == "exposed_steps")

@@ -339,10 +339,10 @@ class ShareCore:
         """Return None while the peer fetches windows from its neighbors, which takes a bounded time."""
         return self._set_time(now).metrics.poll_metrics(window_count)
 
-    def hand_over_metrics(self, now: float) -> bool:
+    def hand_over_metrics(self, now: float, timeout_s: float = math.inf) -> bool:
         """Pass on the fleet metrics before a close. Call it after each batch of events, until it returns True."""
         node = self._set_time(now)
-        node.metrics.begin_close()
+        node.metrics.begin_close(timeout_s)
         return node.is_offline or not node.engine.metrics.is_waiting
 
     def prepare_close(self, now: float) -> None:

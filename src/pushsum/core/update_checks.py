@@ -58,7 +58,7 @@ def check_update_norm(delta: Array, settings: SwarmSettings) -> float:
     """Return the L2 norm of `delta`, or raise InvalidInputError if it exceeds `settings.max_update_norm`."""
     norm = math.sqrt(np.einsum("i,i", delta, delta, dtype=np.float64))
     if settings.max_update_norm is not None and norm > settings.max_update_norm:
-        raise InvalidInputError(f"the update's L2 norm is {norm:g}; max_update_norm is {settings.max_update_norm:g}")
+        raise InvalidInputError(f"the update's L2 norm is {norm}; max_update_norm is {settings.max_update_norm}")
     return norm
 
 

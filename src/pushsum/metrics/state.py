@@ -123,10 +123,10 @@ class MetricsState:
     def cancel_stop(self) -> None:
         self.stop_deadline = None
 
-    def begin_close(self) -> None:
-        """Hand the metrics over at once."""
+    def begin_close(self, timeout_s: float) -> None:
+        """Hand the metrics over at once. The peer stops after `timeout_s`, so the batches are planned for that."""
         if not self.is_closing:
-            self.is_closing, self.stop_deadline = True, math.inf
+            self.is_closing, self.stop_deadline = True, self._clock.now + timeout_s
             self._clock.schedule(self._clock.now)
 
     def activate_window(self, end_round: int) -> None:

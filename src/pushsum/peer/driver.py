@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import itertools
 import logging
 import math
 import random
@@ -69,6 +70,7 @@ from pushsum.wire.messages import get_max_message_size
 T = TypeVar("T")
 _FIRST_CONTACT_TIMEOUT_S = 2.0
 CLOSE_TIMEOUT_S = 2.0
+_STOP_RECEIPT_COUNT = 16
 
 _logger = logging.getLogger(__name__)
 
@@ -100,6 +102,8 @@ class PeerDriver:
         self._is_handing_over = False
         # True until opening returns, if no earlier opening of the data directory has returned.
         self._is_new = False
+        # By update id, the last receipts when a suspend or a leave finished.
+        self.receipts_at_stop: dict[str, Receipt] = {}
 
     @classmethod
     async def open(cls, config: PeerConfig) -> Self:
@@ -312,7 +316,9 @@ class PeerDriver:
         try:
             with contextlib.suppress(PushsumError, TimeoutError):
                 preparation = self._batches.submit_call(lambda core, now: core.prepare_close(now))
-                handover = self._batches.submit_call(lambda core, now: core.hand_over_metrics(now) or PENDING)
+                handover = self._batches.submit_call(
+                    lambda core, now: core.hand_over_metrics(now, timeout_s) or PENDING
+                )
                 await asyncio.wait_for(asyncio.gather(preparation, handover), timeout_s)
         finally:
             await self._batches.close()
@@ -440,7 +446,11 @@ class PeerDriver:
             # A wait for fleet metrics ends by itself, and must not make the handover fail.
             if core.phase not in FINAL_PHASES and is_spent and core.node.engine.find_handover_blocker() is not None:
                 raise PeerTimeoutError(f"the budget and its reserve are spent: {cancel(core, now)}")
-            return None if core.phase in FINAL_PHASES else PENDING
+            if core.phase not in FINAL_PHASES:
+                return PENDING
+            update_ids = itertools.islice(reversed(core.state.receipts.recent), _STOP_RECEIPT_COUNT)
+            self.receipts_at_stop = {key: receipt for key in update_ids if (receipt := core.get_receipt(key))}
+            return None
 
         def cancel(core: ShareCore, now: float) -> str:
             blocker = core.describe_handover_blocker()

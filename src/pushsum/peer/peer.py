@@ -23,7 +23,7 @@ from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.model_check import check_schema
 from pushsum.peer.operations import LEAVE, SUSPEND, Operation
 from pushsum.peer.run_budget import Budget
-from pushsum.results import Estimate
+from pushsum.results import Estimate, Receipt
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema
 
@@ -101,6 +101,11 @@ class Peer(FrontEnd):
     @property
     def settings(self) -> SwarmSettings:
         return self._driver.settings
+
+    @property
+    def receipts_at_stop(self) -> Mapping[str, Receipt]:
+        """By update id, the last few receipts when `suspend` or `leave` closed the peer. A trainer reads them."""
+        return self._driver.receipts_at_stop
 
     def close(self, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
         """Stop the peer with no handover, and release its directory. Calling it again has no effect.

@@ -29,6 +29,8 @@ class Deferral:
     generation: int = 0
     # The `Status.origin_change_count` of the model on which it was trained.
     origin_change_count: int = 0
+    # The `Status.rollback_count` when it was saved, or None if an earlier release has saved it.
+    rollback_count: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -43,6 +45,8 @@ class Checkpoint:
     recent_steps: tuple[StepRecord, ...] = ()
     # Identifies `deferral`, or without one the last deferral that was submitted or discarded.
     deferral_id: str | None = None
+    # The update ids of the steps that were not known to be published or dropped.
+    open_step_ids: tuple[str, ...] = ()
 
 
 def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
@@ -65,6 +69,8 @@ def encode_checkpoint(checkpoint: Checkpoint) -> bytes:
     header.update(weight=checkpoint.weight, generation=checkpoint.generation, recent_steps=checkpoint.recent_steps)
     if checkpoint.deferral_id:
         header["deferral_id"] = checkpoint.deferral_id
+    if checkpoint.open_step_ids:
+        header["open_step_ids"] = checkpoint.open_step_ids
     if checkpoint.deferral is None:
         return _encode_header(header)
     sizes = {name: values.size for name, values in progress.items() if values.size}
@@ -88,6 +94,7 @@ def decode_checkpoint(data: bytes | None) -> Checkpoint:
                     generation=header.get("generation", 0),
                     recent_steps=tuple(StepRecord(*each) for each in header.get("recent_steps", ())),
                     deferral_id=header.get("deferral_id"),
+                    open_step_ids=tuple(header.get("open_step_ids", ())),
                 )
                 if "deferral" not in header:
                     return checkpoint

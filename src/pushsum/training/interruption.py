@@ -76,20 +76,27 @@ class Waiter:
     @contextlib.contextmanager
     def limit_calls(self, deadline: float) -> Iterator[None]:
         """In the block, raise PeerUnavailableError if a remote peer is silent shortly after `deadline`."""
-        self._deadline = deadline
+        previous, self._deadline = self._deadline, min(self._deadline, deadline)
         try:
             yield
         finally:
-            self._deadline = math.inf
+            self._deadline = previous
+
+    def finish_calls_if_interrupted(self) -> contextlib.AbstractContextManager[None]:
+        """Abandon no call in a block that starts after the interrupt: it saves what the interrupt has left unsaved."""
+        return self._finish_calls(self.interrupt_event.is_set())
+
+    def finish_saving_calls(self) -> contextlib.AbstractContextManager[None]:
+        """Also abandon no call to a peer in this process if the interrupt comes later. The block must not wait."""
+        return self._finish_calls(self.interrupt_event.is_set() or not self._is_remote)
 
     @contextlib.contextmanager
-    def finish_calls_if_interrupted(self) -> Iterator[None]:
-        """Abandon no call in a block that starts after the interrupt: it saves what the interrupt has left unsaved."""
-        self._finishes_calls = self.interrupt_event.is_set()
+    def _finish_calls(self, finishes_calls: bool) -> Iterator[None]:
+        previous, self._finishes_calls = self._finishes_calls, finishes_calls
         try:
             yield
         finally:
-            self._finishes_calls = False
+            self._finishes_calls = previous
 
 
 def start_thread(thread: threading.Thread) -> bool:

@@ -1,7 +1,7 @@
 """`run_training_job`: a training loop that pushsum controls, so it need not infer what a change of the model means.
 
-Estimates are loaded only between rounds, and everything that a round changes is its update. Pacing and saving are
-those of `step()`. journal/training-job.md has the design.
+Estimates are loaded only between rounds, and everything that a round changes is its update. A round is saved as one
+step, or it is undone: no two rounds are ever added or averaged. journal/training-job.md has the design.
 """
 
 import contextlib
@@ -19,14 +19,17 @@ from typing import Any, Generic, SupportsFloat
 
 from pushsum.base.arrays import Array, Tensors
 from pushsum.errors import BudgetError, InvalidInputError, PeerTimeoutError
+from pushsum.metrics.recorder import convert_scalar
 from pushsum.peer.config import check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S
 from pushsum.peer.run_budget import Budget
 from pushsum.peer.system_clock import read_clock
 from pushsum.results import Estimate
+from pushsum.training.checkpoint import decode_checkpoint
 from pushsum.training.job_model import JobAdapter, create_job_adapter
-from pushsum.training.job_round import RoundContext, RoundFunctions, RoundOutcome, RoundRunner
+from pushsum.training.job_round import RoundContext, RoundFunctions, RoundOutcome, RoundRunner, TrainedRound
 from pushsum.training.job_schedule import WakeSchedule
+from pushsum.training.peer_monitor import POLL_INTERVAL_ROUNDS
 from pushsum.training.selection import TensorSelection
 from pushsum.training.settings import TrainerSettings
 from pushsum.training.trainer_core import SHORT_SUSPEND_TIMEOUT_S, Model, TrainerCore
@@ -35,6 +38,8 @@ logger = logging.getLogger(__name__)
 
 # What closing the peer may take after a suspend has timed out.
 _CLOSE_DURATION_S = 1.0
+# One round may train while the previous one is published. More would repeat it from an ever older base.
+_MAX_OPEN_STEP_COUNT = 2
 
 
 class JobEndReason(enum.StrEnum):
@@ -42,9 +47,10 @@ class JobEndReason(enum.StrEnum):
     DEADLINE = enum.auto()
     INTERRUPTED = enum.auto()
     BUDGET_SPENT = enum.auto()
-    # `train_round` has returned a count of 0.
+    # `train_round` has returned a count of 0, or `weight` is 0.
     NO_EXAMPLES = enum.auto()
-    # A peer with a budget has had no connection or no full batch for `budget_timeout_rounds`.
+    # No round could start for `budget_timeout_rounds`, for lack of a connection or a full batch. Only a job with a
+    # budget ends so, or one with `max_round_count` and no deadline.
     BLOCKED = enum.auto()
     # The job has started outside the slots of `schedule`, and has not opened the peer.
     MISSED_SLOT = enum.auto()
@@ -67,7 +73,8 @@ class JobResult(Generic[Model]):
     counters: Counter[str] = field(default_factory=Counter)
     # The peer's, such as `bytes_sent` and `exposed_uploads`, from just before its suspend.
     peer_counters: Counter[str] = field(default_factory=Counter)
-    # Whether all of the peer's training is known to count on another disk. Otherwise the next job publishes the rest.
+    # Whether its accepted rounds, and those that earlier jobs have left pending, all count on another disk. Otherwise
+    # `counters` has those that were dropped, and the next job publishes the rest.
     is_published: bool = False
     user_state: dict[str, Any] = field(default_factory=dict)
 
@@ -106,6 +113,7 @@ def run_training_job(
         transform_update: Maps an accepted round's delta to the one to submit, for example by clipping it.
         weight: The expected example count. The divisor of other peers' steps counts it until this job's first one.
             By default it is the last saved count, and on a new peer 1, which owners scale to the counts of others.
+            With 0, the job trains no round.
         budget: The job spends it without pacing, and then returns.
         schedule: The slots in which phones train together. It is off by default because a job outside them returns at
             once. Pass it if devices are awake only for minutes, and rarely 8 at a time; see journal/wake-slots.md.
@@ -124,13 +132,13 @@ def run_training_job(
         )
     if (delay_s := schedule.compute_training_delay_s(time.time()) if schedule else 0.0) is None:
         return JobResult(JobEndReason.MISSED_SLOT, _compute_wake_time(schedule), model)
-    start_time = read_clock() + delay_s
+    start_time, has_examples = read_clock() + delay_s, convert_scalar(weight) != 0
     try:
         trainer = _JobTrainer.join(
             data_directory,
             model,
             credentials=credentials,
-            weight=weight,
+            weight=weight if has_examples else None,
             seeds=seeds,
             settings=settings,
             budget=budget and replace(budget, is_paced=False),
@@ -145,7 +153,12 @@ def run_training_job(
         return JobResult(end_reason, _compute_wake_time(schedule), model)
     with contextlib.closing(trainer):
         trainer.start_job(functions, stop_event)
-        return trainer.finish_job(trainer.run_rounds(start_time, max_round_count), schedule)
+        # Nothing else would end a job that waits for its last rounds.
+        needs_timeout = max_round_count is not None and deadline_s == math.inf
+        end_reason = JobEndReason.NO_EXAMPLES
+        if has_examples:
+            end_reason = trainer.run_rounds(start_time, max_round_count, needs_timeout=needs_timeout)
+        return trainer.finish_job(end_reason, schedule)
 
 
 class _StopEvent(threading.Event):
@@ -178,9 +191,10 @@ class _StopEvent(threading.Event):
 
 
 class _JobTrainer(TrainerCore[Any]):
-    """Runs one job. Each accepted round is one step and one interval."""
+    """Runs one job. Each accepted round is one step."""
 
     _adapter: JobAdapter
+    _is_training = False
 
     @staticmethod
     def create_adapter(model: Any, selection: TensorSelection) -> JobAdapter:
@@ -190,17 +204,17 @@ class _JobTrainer(TrainerCore[Any]):
         self._runner, self._stop_event = RoundRunner(functions, self._adapter, self._local_model), stop_event
         self._outcomes: Counter[RoundOutcome] = Counter()
 
-    def run_rounds(self, start_time: float, max_round_count: int | None) -> JobEndReason:
-        next_round_time, is_prepared = start_time, False
-        while (end_reason := self._find_end_reason(max_round_count, is_prepared=is_prepared)) is None:
-            self._check_credentials()
-            if (now := self._waiter.read_clock()) < next_round_time or not is_prepared:
-                self._waiter.sleep_until(next_round_time)
-                self._prepare_round()
-                is_prepared = True
-            # Otherwise `_finish_interval` has paced the loop.
-            elif self._run_round() is RoundOutcome.REJECTED or self._monitor.is_isolated:
-                next_round_time = now + self.settings.min_update_interval_rounds * self._monitor.status.round_period_s
+    def run_rounds(self, start_time: float, max_round_count: int | None, *, needs_timeout: bool) -> JobEndReason:
+        """With `needs_timeout`, a job without a budget also ends if it is blocked."""
+        next_round_time, self._is_training = start_time, max_round_count != 0
+        self._announce_weight()
+        while (end_reason := self._find_end_reason(max_round_count)) is None:
+            self._waiter.sleep_until(next_round_time)
+            if not self._prepare_round(needs_timeout=needs_timeout):
+                return self._find_end_reason(max_round_count) or JobEndReason.BLOCKED
+            self._run_round()
+            min_interval_s = self.settings.min_update_interval_rounds * self._monitor.status.round_period_s
+            next_round_time = max(next_round_time + min_interval_s, self._waiter.read_clock())
         return end_reason
 
     def finish_job(self, end_reason: JobEndReason, schedule: WakeSchedule | None) -> JobResult[Any]:
@@ -208,10 +222,10 @@ class _JobTrainer(TrainerCore[Any]):
             with self._tolerate_unavailable_peer():
                 self._load_published_estimate()
         self._check_credentials()
-        is_published, status = self.suspend(self._stop_event.begin_suspend()), self._monitor.status
+        is_suspended, status = self.suspend(self._stop_event.begin_suspend()), self._monitor.status
         self._local_model.load_estimate(self.mixed_estimate.tensors, keep_progress=False)
-        if schedule and status.counters.get("exposed_uploads"):
-            logger.warning("this job's uploads were exposed; small_batch_policy=hold makes every step wait for a batch")
+        if schedule and status.counters.get("exposed_steps"):
+            logger.warning("this job's steps were exposed; small_batch_policy=hold makes every step wait for a batch")
         return JobResult(
             end_reason=end_reason,
             next_wake_time=_compute_wake_time(schedule, status.is_budget_spent * (status.budget_remaining_s or 0.0)),
@@ -222,11 +236,12 @@ class _JobTrainer(TrainerCore[Any]):
             rejected_round_count=self._outcomes[RoundOutcome.REJECTED],
             counters=self.counters,
             peer_counters=Counter(status.counters),
-            is_published=is_published,
+            is_published=is_suspended and not self._count_dropped_updates(),
             user_state=self.user_state,
         )
 
-    def _find_end_reason(self, max_round_count: int | None, *, is_prepared: bool) -> JobEndReason | None:
+    def _find_end_reason(self, max_round_count: int | None) -> JobEndReason | None:
+        self._check_credentials()
         if self._outcomes[RoundOutcome.INTERRUPTED]:
             return self._stop_event.get_reason() or JobEndReason.INTERRUPTED
         if self._outcomes[RoundOutcome.NO_EXAMPLES]:
@@ -235,9 +250,7 @@ class _JobTrainer(TrainerCore[Any]):
             return JobEndReason.MAX_ROUND_COUNT
         if reason := self._stop_event.get_reason():
             return reason
-        if self._monitor.confirm_budget_spent():
-            return JobEndReason.BUDGET_SPENT
-        return JobEndReason.BLOCKED if is_prepared and self._monitor.must_wait_for_budget else None
+        return JobEndReason.BUDGET_SPENT if self._monitor.confirm_budget_spent() else None
 
     def _create_context(self) -> RoundContext:
         return RoundContext(
@@ -250,42 +263,89 @@ class _JobTrainer(TrainerCore[Any]):
             self._stop_event.is_set,
         )
 
-    def _run_round(self) -> RoundOutcome:
-        context = self._create_context()
-        outcome, example_count = self._runner.run_round(context)
-        self._check_process()
-        self._outcomes[outcome] += 1
-        if outcome is RoundOutcome.ACCEPTED:
-            self.user_state = context.user_state
-            self._save_round(example_count)
-        elif outcome is RoundOutcome.REJECTED:
-            # A position in the data must advance, or the next round would repeat the harmful examples.
-            self.user_state = context.user_state
-            self._prepare_round()
-        return outcome
+    def _start_training(self) -> None:
+        """Give an earlier run's deferred progress its own step, with its own weight, before any round."""
+        if self._saver.is_deferring and not self._monitor.status.is_throttled:
+            with self._waiter.finish_saving_calls(), self._tolerate_unavailable_peer():
+                self._saver.submit_deferred_step(is_resuming=True)
 
-    def _save_round(self, example_count: float) -> None:
-        self.weight = example_count
-        self.step_count += 1
-        # `run_rounds` paces an isolated peer, so it must not sum several rounds into one update.
-        self._next_isolated_save_time = 0.0
-        self._finish_interval()
+    def _announce_weight(self) -> None:
+        """A job that trains no round must not shorten other peers' steps."""
+        if self._is_training:
+            super()._announce_weight()
 
-    def _prepare_round(self) -> None:
-        """Load the estimate for a round that does not directly follow an update."""
-        if not self.is_interrupted:
+    def _prepare_round(self, *, needs_timeout: bool) -> bool:
+        """Wait until a round could be saved, and load the estimate. Return False if the job ends first."""
+        monitor, waiter, saver = self._monitor, self._waiter, self._saver
+        has_timeout = needs_timeout or monitor.status.budget_remaining_s is not None
+        timeout_rounds = self.settings.budget_timeout_rounds if has_timeout else math.inf
+        deadline, has_waited = waiter.read_clock() + timeout_rounds * monitor.status.round_period_s, False
+        while not self.is_interrupted:
             self._load_latest_estimate()
-            if self._monitor.must_wait_for_budget:
-                self._wait_for_budget()
-            self._start_interval()
+            self._check_credentials()
+            is_outdated = monitor.status.is_stale and not monitor.is_mixing
+            has_backlog = saver.is_deferring or saver.has_unsaved_step
+            has_backlog |= len(monitor.open_step_ids) >= _MAX_OPEN_STEP_COUNT
+            if not (is_outdated or has_backlog or monitor.must_wait_for_budget or self.is_interrupted):
+                self._start_interval()
+                return True
+            if monitor.must_wait_for_budget and not has_waited:
+                self.counters["budget_waits"], has_waited = self.counters["budget_waits"] + 1, True
+            if waiter.read_clock() >= deadline:
+                break
+            waiter.sleep_until(waiter.read_clock() + POLL_INTERVAL_ROUNDS * monitor.status.round_period_s)
+        return False
+
+    def _run_round(self) -> None:
+        """Save the round as a step, or undo it in all tensors."""
+        context, update_count = self._create_context(), self.counters["updates"]
+        restore_model = self._adapter.back_up_model(self._local_model.list_averaged_names())
+        try:
+            trained = self._runner.run_round(context, lambda: self.peer.get_settings().swarm.max_update_norm)
+            self._check_process()
+            self._outcomes[trained.outcome] += 1
+            if trained.outcome in (RoundOutcome.ACCEPTED, RoundOutcome.REJECTED):
+                # A position in the data must also pass a dropped round, or the next would repeat its examples.
+                self.user_state = context.user_state
+                self._save_round(trained)
+        finally:
+            if self.counters["updates"] == update_count and not self._saver.has_unsaved_step:
+                restore_model()
+                # If the application has changed the model's structure, that error is raised already, or next.
+                with contextlib.suppress(InvalidInputError):
+                    self._saver.discard_progress()
+
+    def _save_round(self, trained: TrainedRound) -> None:
+        monitor, settings, is_accepted = self._monitor, self.settings, trained.outcome is RoundOutcome.ACCEPTED
+        duration_s = self._waiter.read_clock() - self._interval_start_time
+        if is_accepted:
+            # It is announced with the next round.
+            self._weight = self._convert_weight(trained.example_count)
+            self.step_count += 1
+            with self._tolerate_unavailable_peer():
+                monitor.refresh_state()
+                monitor.wait_until(
+                    lambda: monitor.can_submit or monitor.status.is_throttled, settings.mix_timeout_rounds
+                )
+        # If the budget refuses the step, the saver keeps it.
+        with self._waiter.finish_saving_calls(), contextlib.suppress(BudgetError):
+            if not (is_accepted and self._saver.submit_progress(trained.update)):
+                self._saver.save_state()
+        if monitor.is_alone or duration_s < settings.overlap_threshold_rounds * monitor.status.round_period_s:
+            with self._tolerate_unavailable_peer():
+                monitor.wait_until_published(settings.mix_timeout_rounds)
 
     def _save_last_progress(self, timeout_s: float) -> None:
-        """Save only what accepted rounds have left unsaved. A step of zero would dilute the other peers' steps."""
-        with contextlib.suppress(BudgetError):
-            self._saver.refresh_state()
-        if self._saver.has_unsaved_step or self._local_model.measure_progress():
-            super()._save_last_progress(timeout_s)
-            self._monitor.refresh_state()
+        """Save a step that the budget has refused, and which dropped steps are counted. Then read what is saved."""
+        saver = self._saver
+        with self._waiter.finish_saving_calls():
+            with contextlib.suppress(BudgetError):
+                saver.refresh_state()
+                if self._count_dropped_updates() and not saver.is_deferring:
+                    saver.save_state()
+            if saver.has_unsaved_step:
+                saver.save_last_progress()
+            self.user_state = decode_checkpoint(self.peer.get_checkpoint()).user_state
 
 
 def _compute_wake_time(schedule: WakeSchedule | None, min_delay_s: float = 0.0) -> float:

@@ -1,7 +1,9 @@
 """How a training job accesses a NumPy dict, a PyTorch module or a pytree. It never looks for an optimizer."""
 
+import abc
 import sys
-from collections.abc import Collection, Mapping, MutableMapping
+from collections.abc import Callable, Collection, Mapping, MutableMapping
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -13,7 +15,7 @@ from pushsum.training.roles import TensorRole
 from pushsum.training.selection import TensorSelection, format_names
 
 
-class JobAdapter(ModelAdapter):
+class JobAdapter(ModelAdapter, abc.ABC):
     """The tensors of `adapter`, which accesses `model` in place, without its tracking of optimizers and flags."""
 
     def __init__(self, adapter: ModelAdapter, model: Any) -> None:
@@ -23,13 +25,13 @@ class JobAdapter(ModelAdapter):
     def get_model(self) -> Any:
         return self._model
 
+    @abc.abstractmethod
     def set_model(self, model: Any) -> None:
         """Take the `model` that `train_round` has returned, which is None if it has returned only a count."""
-        if model is not None and model is not self._model:
-            raise InvalidInputError(
-                f"train_round returned another {type(model).__name__} than its argument; "
-                "train the argument in place, and return only the example count"
-            )
+
+    @abc.abstractmethod
+    def back_up_model(self, averaged_names: Collection[str]) -> Callable[[], None]:
+        """Return a function that undoes a round, but for the values of `averaged_names`, which a load then writes."""
 
     def get_roles(self) -> dict[str, TensorRole]:
         return self._adapter.get_roles()
@@ -75,8 +77,33 @@ class JobAdapter(ModelAdapter):
         """Accept any optimizer, since none has to follow a load."""
 
 
+class _ModuleAdapter(JobAdapter):
+    def set_model(self, model: Any) -> None:
+        if model is not None and model is not self._model:
+            raise InvalidInputError(
+                f"train_round returned another {type(model).__name__} than its argument; "
+                "train the argument in place, and return only the example count"
+            )
+
+    def back_up_model(self, averaged_names: Collection[str]) -> Callable[[], None]:
+        adapter: Any = self._adapter
+        return partial(adapter.restore_tensors, adapter.copy_other_tensors(averaged_names))
+
+
 class _DictAdapter(JobAdapter):
     """`train_round` may change the dict in place, or return another one."""
+
+    def back_up_model(self, averaged_names: Collection[str]) -> Callable[[], None]:
+        arrays, averaged_keys = dict(self._model), set(map(self.get_storage_key, averaged_names))
+        others = [each for each in arrays.values() if id(each) not in averaged_keys and each.flags.writeable]
+        copies = [each.copy() for each in others]
+
+        def restore_model() -> None:
+            self._model.update(arrays)
+            for array, values in zip(others, copies, strict=True):
+                array[...] = values
+
+        return restore_model
 
     def set_model(self, model: Any) -> None:
         if model is None:
@@ -95,6 +122,10 @@ class _PytreeAdapter(JobAdapter):
 
     def get_model(self) -> Any:
         return self._model.get_tree()
+
+    def back_up_model(self, averaged_names: Collection[str]) -> Callable[[], None]:
+        """Copy all leaves, since `train_round` may donate them."""
+        return partial(self._model.set_tree, self._model.copy_tree({}))
 
     def set_model(self, model: Any) -> None:
         if model is None:
@@ -118,7 +149,7 @@ def _create_adapter(model: Any, selection: TensorSelection) -> JobAdapter:
     if (torch := sys.modules.get("torch")) and isinstance(model, torch.nn.Module):
         from pushsum.training.torch_adapter import TorchAdapter
 
-        return JobAdapter(TorchAdapter(model, selection), model)
+        return _ModuleAdapter(TorchAdapter(model, selection), model)
     if isinstance(model, MutableMapping) and all(isinstance(each, np.ndarray | np.generic) for each in model.values()):
         return _DictAdapter(NumpyAdapter(model, selection), model)
     error = InvalidInputError(

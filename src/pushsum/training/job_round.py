@@ -1,12 +1,11 @@
 """One round of a training job: the calls of the application's functions, and the checks of what they return."""
 
-import contextlib
 import enum
 import logging
 import math
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, field
-from typing import Any, Protocol, SupportsFloat
+from typing import Any, NamedTuple, Protocol, SupportsFloat
 
 import numpy as np
 import xxhash
@@ -17,9 +16,15 @@ from pushsum.errors import InvalidInputError
 from pushsum.metrics.recorder import convert_scalar
 from pushsum.training.job_model import JobAdapter
 from pushsum.training.local_model import LocalModel
+from pushsum.training.rounding import compute_total_norm
 from pushsum.training.selection import format_names
 
 logger = logging.getLogger(__name__)
+
+# A norm that is summed in float32 over millions of values can be off by this fraction.
+_MAX_CLIPPING_ERROR = 1e-3
+# Scaling rounds each float32 value by less than this fraction.
+_SCALING_ERROR = 2.0**-22
 
 
 class MetricFunction(Protocol):
@@ -76,43 +81,49 @@ class RoundOutcome(enum.Enum):
     NO_EXAMPLES = enum.auto()
 
 
+class TrainedRound(NamedTuple):
+    outcome: RoundOutcome
+    example_count: float = 0.0
+    # The result of `transform_update`, which the model has rounded to its dtypes.
+    update: Tensors | None = None
+
+
 class RoundRunner:
-    """Adds the training of accepted rounds to the progress of `local_model`. It never calls the peer."""
+    """Makes a round's training the progress of `local_model`. The caller saves or undoes it."""
 
     def __init__(self, functions: RoundFunctions, adapter: JobAdapter, local_model: LocalModel) -> None:
         self._functions = functions
         self._adapter = adapter
         self._local_model = local_model
 
-    def run_round(self, context: RoundContext) -> tuple[RoundOutcome, float]:
-        """Return the outcome and the example count. Any other outcome than ACCEPTED restores the averaged tensors.
-
-        So does an exception, unless the application has changed the model's structure.
-        """
-        # It is nonzero while the peer cannot mix, and after the repair of a statistic.
-        earlier_progress = {name: each for name, each in self._local_model.compute_progress().items() if each.any()}
-        try:
-            outcome, example_count = self._train_model(context)
-            if outcome is RoundOutcome.ACCEPTED:
-                self._transform_progress(earlier_progress)
-        except BaseException:
-            with contextlib.suppress(InvalidInputError):
-                self._local_model.replace_progress(earlier_progress)
-            raise
-        if outcome is not RoundOutcome.ACCEPTED:
-            self._local_model.replace_progress(earlier_progress)
-        return outcome, example_count
+    def run_round(self, context: RoundContext, get_max_norm: Callable[[], float | None]) -> TrainedRound:
+        """`get_max_norm` returns the swarm's `max_update_norm`."""
+        outcome, example_count = self._train_model(context)
+        if outcome is not RoundOutcome.ACCEPTED or self._functions.transform_update is None:
+            return TrainedRound(outcome, example_count)
+        delta = self._local_model.compute_progress()
+        update = _convert_update(self._functions.transform_update(dict(delta)), delta)
+        update = _correct_clipping(update, get_max_norm())
+        self._local_model.replace_progress(update)
+        return TrainedRound(outcome, example_count, update)
 
     def _train_model(self, context: RoundContext) -> tuple[RoundOutcome, float]:
-        initial_loss = self._compute_loss()
-        if math.isnan(initial_loss):
-            raise InvalidInputError("evaluate returned NaN before train_round, so it cannot judge a round")
+        initial_loss: float | Exception
+        try:
+            initial_loss = self._compute_loss()
+        except Exception as error:
+            # A mean over no examples fails or is NaN. Only the count of `train_round` shows whether that is the cause.
+            initial_loss = error
         result = self._functions.train_round(self._adapter.get_model(), context)
         if context.is_interrupted:
             return RoundOutcome.INTERRUPTED, 0.0
         model, count = result if isinstance(result, tuple) and len(result) == 2 else (None, result)
         if not (example_count := _convert_example_count(count)):
             return RoundOutcome.NO_EXAMPLES, 0.0
+        if isinstance(initial_loss, Exception):
+            raise initial_loss
+        if math.isnan(initial_loss):
+            raise InvalidInputError("evaluate returned NaN before train_round, so it cannot judge a round")
         self._adapter.set_model(model)
         self._local_model.check_structure()
         loss, max_increase = self._compute_loss(), self._functions.max_loss_increase
@@ -148,17 +159,15 @@ class RoundRunner:
             for name in self._local_model.parameter_names
         }
 
-    def _transform_progress(self, earlier_progress: Tensors) -> None:
-        """Replace the progress since `earlier_progress` by the result of `transform_update` for it."""
-        if self._functions.transform_update is None:
-            return
-        delta = self._local_model.compute_progress()
-        for name in earlier_progress.keys() & delta.keys():
-            delta[name] -= earlier_progress[name]
-        progress = _convert_update(self._functions.transform_update(dict(delta)), delta)
-        for name in earlier_progress.keys() & progress.keys():
-            progress[name] = progress[name] + earlier_progress[name]
-        self._local_model.replace_progress(progress)
+
+def _correct_clipping(update: Tensors, max_norm: float | None) -> Tensors:
+    """Return `update` within `max_norm`, if it exceeds that only by the rounding of a clip to that norm."""
+    if max_norm is None:
+        return update
+    norm, clipped_norm = compute_total_norm(update), max_norm * (1 - _SCALING_ERROR)
+    if not clipped_norm < norm <= max_norm * (1 + _MAX_CLIPPING_ERROR):
+        return update
+    return {name: np.asarray(values * (clipped_norm / norm)) for name, values in update.items()}
 
 
 def _convert_example_count(value: object) -> float:
@@ -184,7 +193,7 @@ def _convert_update(update: object, delta: Tensors) -> Tensors:
                 f"transform_update returned {values.dtype} of shape {values.shape} for tensor {name!r}, "
                 f"expected real numbers of shape {expected.shape}"
             )
-        converted[name] = values.astype(expected.dtype, copy=False)
+        converted[name] = values.astype(expected.dtype)
         if not np.isfinite(converted[name]).all():
             raise InvalidInputError(f"transform_update returned NaN or infinity in tensor {name!r}")
     return converted

@@ -117,6 +117,9 @@ class LocalModel:
             for name, role in self._select_roles().items()
         }
 
+    def list_averaged_names(self) -> list[str]:
+        return list(self._select_roles())
+
     def check_structure(self) -> None:
         self._guard.check_structure()
 

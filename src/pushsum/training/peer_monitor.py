@@ -2,14 +2,15 @@
 
 import contextlib
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Any, NamedTuple
 
 from pushsum.base.arrays import Tensors
-from pushsum.errors import PeerTimeoutError, PeerUnavailableError, StaleUpdateError
+from pushsum.errors import PeerTimeoutError, PeerUnavailableError, StaleUpdateError, UpdateConflictError
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema
+from pushsum.peer.peer import Peer
 from pushsum.results import Estimate, Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.training.interruption import CallInterruptedError, Waiter
@@ -34,8 +35,9 @@ class PeerMonitor:
         self._waiter = waiter
         self._counters = counters
         self.metrics = MetricBuffer(peer, waiter)
-        # This trainer's last step, until another disk has it. A peer that is cut off may still publish it alone.
-        self.pending_step: SavedStep | None = None
+        self._last_step: SavedStep | None = None
+        # The steps, also of earlier trainers, that are not known to be on another disk, lent or dropped.
+        self.open_step_ids: list[str] = []
         # The rounds in which the peer has mixed while it had an unpublished step. They do not make progress stale.
         self.blocked_round_count = 0
         self._has_timed_out = False
@@ -46,6 +48,12 @@ class PeerMonitor:
         self._last_update_index = self.status.update_count
         self.estimate = waiter.run_call(peer.get_estimate)
         self._estimate_mix_time, self._estimate_update_index = self._mix_time, self._released_index
+
+    @property
+    def pending_step(self) -> SavedStep | None:
+        """This trainer's last step, until another disk has it. A peer that is cut off may still publish it alone."""
+        step = self._last_step
+        return step if step and step.receipt.update_id in self.open_step_ids else None
 
     @property
     def is_alone(self) -> bool:
@@ -93,9 +101,20 @@ class PeerMonitor:
         except PeerUnavailableError:
             return True
 
+    def resume_steps(self, update_ids: Sequence[str]) -> None:
+        """Follow the steps that an earlier trainer has left open in the present generation."""
+        self.open_step_ids = list(update_ids)
+        self._check_receipts()
+
+    def has_dropped_step_at_stop(self) -> bool:
+        """Return whether an open step was dropped during a successful suspend. The next trainer counts it."""
+        receipts = self._peer.receipts_at_stop if isinstance(self._peer, Peer) else {}
+        return any(each in receipts and not receipts[each].scale for each in self.open_step_ids)
+
     def record_step(self, delta: Tensors, receipt: Receipt) -> None:
         if receipt.generation == self.estimate.generation:
-            self.pending_step, self._last_update_index = SavedStep(delta, receipt), receipt.update_index
+            self.open_step_ids = list(dict.fromkeys([*self.open_step_ids, receipt.update_id]))
+            self._last_step, self._last_update_index = SavedStep(delta, receipt), receipt.update_index
 
     def refresh_state(self, *, must_read_estimate: bool = False, estimate: Estimate | None = None) -> None:
         """Read the status, and the estimate if it has changed and the caller has not just read it."""
@@ -105,7 +124,7 @@ class PeerMonitor:
         status = self.status
         if is_replaced := status.update_count < max(previous.update_count, self._last_update_index):
             # An empty or restored disk never publishes the steps that it lacks.
-            self.pending_step, self._last_update_index = None, status.update_count
+            self._last_step, self._last_update_index = None, status.update_count
         has_mixed = self._mix_time - self._estimate_mix_time > _MIN_READ_INTERVAL_ROUNDS * status.round_period_s
         has_changed = (
             is_replaced
@@ -118,8 +137,8 @@ class PeerMonitor:
         )
         if estimate or has_changed or must_read_estimate:
             self._record_estimate(estimate or self._waiter.run_call(self._peer.get_estimate))
-        if self.pending_step and not self.has_unpublished_step:
-            self._check_receipt(self.pending_step.receipt.update_id)
+        if self.open_step_ids and not (self.has_unpublished_step and len(self.open_step_ids) == 1):
+            self._check_receipts()
         if self.can_submit:
             self._has_timed_out = False
 
@@ -133,7 +152,8 @@ class PeerMonitor:
         """
         if self._has_timed_out or self.is_isolated:
             return
-        self.refresh_state()
+        with contextlib.suppress(CallInterruptedError):
+            self.refresh_state()
         status = self.status
         if self.can_submit or status.is_throttled or not status.contact_count:
             return
@@ -209,7 +229,8 @@ class PeerMonitor:
             check_schema(
                 estimate.generation, *(TensorSchema.from_tensors(each.tensors) for each in (estimate, previous))
             )
-            self.pending_step, self._last_update_index = None, 0
+            self._counters.update(["stale_updates"] * len(self.open_step_ids))
+            self.open_step_ids, self._last_update_index = [], 0
         # A longer gap between two estimates is an absence.
         round_count = estimate.round_index - previous.round_index
         if self.has_unpublished_step and 0 < round_count <= status.staleness_limit_rounds / 2:
@@ -217,11 +238,20 @@ class PeerMonitor:
         self.estimate = estimate
         self._estimate_mix_time, self._estimate_update_index = self._mix_time, self._released_index
 
-    def _check_receipt(self, update_id: str) -> None:
-        receipt = self._waiter.run_call(partial(self._peer.get_receipt, update_id))
-        if receipt and not receipt.scale:
-            self._counters["stale_updates"] += 1
+    def _check_receipts(self) -> None:
         is_last_member = self.status.is_current and not self.status.connection_count
-        is_lent = receipt is not None and receipt.update_index <= self.status.lent_update_index
-        if receipt is None or receipt.is_final or not receipt.scale or is_last_member or is_lent:
-            self.pending_step = None
+        for update_id in list(self.open_step_ids):
+            receipt = None
+            # The receipt of an earlier trainer's step may have expired.
+            with contextlib.suppress(UpdateConflictError):
+                receipt = self._waiter.run_call(partial(self._peer.get_receipt, update_id))
+            if receipt is not None:
+                if receipt.update_index > self._estimate_update_index:
+                    return
+                is_lent = receipt.update_index <= self.status.lent_update_index
+                if not receipt.scale:
+                    self._counters["stale_updates"] += 1
+                elif not (receipt.is_final or is_last_member or is_lent):
+                    return
+            self.open_step_ids.remove(update_id)
+        self._last_step = None

@@ -80,6 +80,23 @@ class TorchAdapter(ModelAdapter):
     def write_tensor(self, name: str, values: Array) -> None:
         write_values(self._get_tensor(name), values)
 
+    def copy_other_tensors(self, names: Collection[str]) -> dict[str, torch.Tensor]:
+        """Return a copy of each dense tensor that training may change, except `names`."""
+        skipped_keys = set(map(self.get_storage_key, [*names, *self._list_constant_names()]))
+        tensors = {
+            name: self._get_tensor(name) for name in self._paths if self.get_storage_key(name) not in skipped_keys
+        }
+        return {name: tensor.detach().clone() for name, tensor in tensors.items() if is_dense(tensor)}
+
+    def restore_tensors(self, copies: dict[str, torch.Tensor]) -> None:
+        """Write the result of `copy_other_tensors` back, except into tensors that have been resized."""
+        for name, values in copies.items():
+            tensor = self._get_value(name)
+            # An expanded view cannot be written, and so has not changed.
+            if isinstance(tensor, torch.Tensor) and tensor.shape == values.shape and not torch.equal(tensor, values):
+                with torch.inference_mode(tensor.is_inference()):
+                    tensor.detach().copy_(values)
+
     def reset_optimizer_state(self) -> None:
         self.optimizers.reset_state()
 

@@ -46,7 +46,7 @@ class BaseTrainer(TrainerCore[Model]):
         self._check_process()
         is_saved = False
         with self._prepare_save():
-            is_saved = self._saver.save_progress(self.settings.mix_timeout_rounds)
+            is_saved = self._finish_save(lambda: self._saver.save_progress(self.settings.mix_timeout_rounds))
             self._load_published_estimate()
         self._start_interval()
         self._check_credentials()

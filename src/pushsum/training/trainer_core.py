@@ -11,7 +11,7 @@ import os
 import threading
 import weakref
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from functools import partial
 from typing import Any, Generic, Self, SupportsFloat, TypeVar
 
@@ -46,9 +46,10 @@ from pushsum.training.update_saver import UpdateCallback, UpdateSaver
 logger = logging.getLogger(__name__)
 
 Model = TypeVar("Model")
+T = TypeVar("T")
 # With these two and the transport's wait for queued frames, `suspend` returns within 2 s.
 SHORT_SUSPEND_TIMEOUT_S = 0.5
-_CLOSE_AFTER_SUSPEND_TIMEOUT_S = 0.4
+_CLOSE_AFTER_SUSPEND_TIMEOUT_S = 0.5
 
 
 class TrainerCore(abc.ABC, Generic[Model]):
@@ -80,7 +81,7 @@ class TrainerCore(abc.ABC, Generic[Model]):
         self._owned_peer: Peer | None = None
         self._is_suspended = False
         self._waiter = Waiter(interrupt_event or threading.Event(), is_remote=not isinstance(peer, Peer))
-        with self._waiter.finish_calls_if_interrupted():
+        with self._waiter.finish_saving_calls():
             session = PeerSession(peer, self._waiter)
             checkpoint = decode_checkpoint(self._waiter.run_call(peer.get_checkpoint))
             self._monitor = PeerMonitor(peer, self._waiter, self.counters)
@@ -99,18 +100,19 @@ class TrainerCore(abc.ABC, Generic[Model]):
         )
         # A reference cycle would keep the copies of the model until a full garbage collection.
         proxy = weakref.proxy(self)
-        self._saver = UpdateSaver(
-            peer,
-            session,
-            self._waiter,
-            self._monitor,
-            self._local_model,
-            self.settings,
-            self.counters,
-            checkpoint,
-            lambda: Checkpoint(proxy.step_count, proxy.user_state, proxy.weight),
-            on_update,
-        )
+        with self._waiter.finish_saving_calls():
+            self._saver = UpdateSaver(
+                peer,
+                session,
+                self._waiter,
+                self._monitor,
+                self._local_model,
+                self.settings,
+                self.counters,
+                checkpoint,
+                lambda: Checkpoint(proxy.step_count, proxy.user_state, proxy.weight),
+                on_update,
+            )
         self._next_poll_time = self._next_isolated_save_time = 0.0
         if not self._monitor.is_mixing or self._saver.is_deferring:
             # A resumed peer gets a few rounds to reach the swarm, so that the first steps start from a current model.
@@ -149,10 +151,8 @@ class TrainerCore(abc.ABC, Generic[Model]):
 
     @weight.setter
     def weight(self, weight: float) -> None:
-        to_units(weight)
-        DeviceLimits(self._monitor.status.max_weight).check_contribution("the trainer's weight", weight)
-        if weight != self._weight:
-            self._weight = float(weight)
+        previous, self._weight = self._weight, self._convert_weight(weight)
+        if self._weight != previous:
             self._announce_weight()
 
     @property
@@ -252,7 +252,7 @@ class TrainerCore(abc.ABC, Generic[Model]):
         self._check_process()
         check_timeout("timeout_s", timeout_s)
         monitor, waiter, deadline = self._monitor, self._waiter, self._waiter.read_clock() + timeout_s
-        self._is_suspended = True
+        self._is_suspended, dropped_count = True, self._count_dropped_updates()
         cleanup = contextlib.ExitStack()
         cleanup.callback(self.close)
         cleanup.callback(monitor.metrics.flush_values)
@@ -263,8 +263,10 @@ class TrainerCore(abc.ABC, Generic[Model]):
             remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
             try:
                 waiter.run_call(lambda: self.peer.suspend(remaining_s))
+                if self._count_dropped_updates() > dropped_count or monitor.has_dropped_step_at_stop():
+                    return False
                 saver = self._saver
-                return not (saver.is_deferring and (saver.has_unsaved_step or self._local_model.measure_progress()))
+                return not (saver.has_unsaved_step or (saver.is_deferring and self._local_model.measure_progress()))
             except PeerTimeoutError as error:
                 logger.info("the unpublished steps stay on the peer's disk: %s", error)
         return False
@@ -278,6 +280,11 @@ class TrainerCore(abc.ABC, Generic[Model]):
             if self._owned_peer:
                 self._owned_peer.close(_CLOSE_AFTER_SUSPEND_TIMEOUT_S if self._is_suspended else CLOSE_TIMEOUT_S)
 
+    def _convert_weight(self, weight: float) -> float:
+        to_units(weight)
+        DeviceLimits(self._monitor.status.max_weight).check_contribution("the trainer's weight", weight)
+        return float(weight)
+
     def _start_training(self) -> None:
         """Called at the end of the constructor, once the model holds the estimate."""
 
@@ -288,7 +295,18 @@ class TrainerCore(abc.ABC, Generic[Model]):
 
     def _save_last_progress(self, timeout_s: float) -> None:
         self._monitor.wait_before_last_step(timeout_s)
-        self._saver.save_last_progress()
+        self._finish_save(self._saver.save_last_progress)
+
+    def _finish_save(self, save: Callable[[], T]) -> T:
+        """Return `save()`. If an interrupt ends it, repeat it without waits, since the loop may never call again."""
+        try:
+            return save()
+        except CallInterruptedError:
+            with self._waiter.limit_calls(self._waiter.read_clock()), self._waiter.finish_saving_calls():
+                return save()
+
+    def _count_dropped_updates(self) -> int:
+        return self.counters["stale_updates"] + self.counters["diverged_updates"]
 
     def _load_published_estimate(self) -> None:
         self._monitor.wait_until_published(self.settings.mix_timeout_rounds)

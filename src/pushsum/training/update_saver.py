@@ -11,7 +11,7 @@ import math
 import secrets
 from collections import Counter
 from collections.abc import Callable, Iterator
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 from functools import partial
 
 from pushsum.base.arrays import Tensors
@@ -44,7 +44,7 @@ class _Step:
     weight: float | None
     # That of the deferred progress in the step, if any.
     deferral_id: str | None
-    update_id: str = field(default_factory=lambda: f"trainer-{secrets.token_hex(8)}")
+    update_id: str
 
 
 class UpdateSaver:
@@ -81,8 +81,9 @@ class UpdateSaver:
         self._deferral_id = checkpoint.deferral_id
         if checkpoint.generation != self.generation:
             self._reset_generation_state()
-        saved, model_id = checkpoint.deferral, (self.generation, self._origin_change_count)
-        if saved and (saved.generation, saved.origin_change_count) != model_id:
+        else:
+            monitor.resume_steps(checkpoint.open_step_ids)
+        if checkpoint.deferral and not self._can_resume(checkpoint.deferral):
             checkpoint = Checkpoint()
         local_model.add_progress(checkpoint.deferred_progress)
         self._loaded_estimate: Estimate | None = monitor.estimate
@@ -121,9 +122,9 @@ class UpdateSaver:
         """
         monitor = self._monitor
         self._follow_replaced_model()
+        self._discard_stale_deferral()
         if self._deferral and monitor.can_submit:
-            self._local_model.check_model()
-            self._submit_deferred_step(is_resuming=is_resuming)
+            self.submit_deferred_step(is_resuming=is_resuming)
             monitor.refresh_state()
         if monitor.estimate is not self._loaded_estimate:
             self._load_estimate(keep_progress=True)
@@ -152,6 +153,36 @@ class UpdateSaver:
         self._save_deferred_progress()
         self._counters["deferred_updates"] += 1
         return True
+
+    def submit_deferred_step(self, *, is_resuming: bool) -> None:
+        """Submit the deferred progress, even behind an unpublished step. `follow_peer` describes `is_resuming`."""
+        self._local_model.check_model()
+        try:
+            self._submit_step()
+        except InvalidInputError as error:
+            if not is_resuming:
+                raise
+            logger.warning("dropped the progress that an earlier run had deferred: %s", error)
+            self._counters["diverged_updates"] += 1
+
+    def submit_progress(self, exact_progress: Tensors | None) -> bool:
+        """Save the progress as one step, even behind an unpublished one. Return False if it was discarded.
+
+        `exact_progress`, if given, is the progress without the rounding of the model's dtypes.
+        """
+        self._local_model.check_model()
+        self._monitor.refresh_state()
+        if self._follow_replaced_model():
+            self._counters["stale_updates"] += 1
+            return False
+        return self._submit_step(exact_progress)
+
+    def discard_progress(self) -> None:
+        self._load_estimate(keep_progress=False)
+
+    def save_state(self) -> None:
+        """Save the trainer's state without a step. It must have no deferred progress."""
+        self._save_checkpoint(self._encode_checkpoint())
 
     def save_last_progress(self) -> None:
         """End the last interval without waiting. If the peer's budget allows no step, save the progress as deferred."""
@@ -191,7 +222,32 @@ class UpdateSaver:
             base_round_index=self._get_base_round_index(),
             interval_count=interval_count,
             unpublished_norm=unpublished_norm,
+            rollback_count=monitor.status.rollback_count,
         )
+
+    def _can_resume(self, deferral: Deferral) -> bool:
+        """Return whether an earlier run's progress is of the present model, and on this disk only."""
+        if (deferral.generation, deferral.origin_change_count) != (self.generation, self._origin_change_count):
+            return False
+        if is_copy := deferral.rollback_count not in (None, self._monitor.status.rollback_count):
+            self._record_stale_progress("the data directory is a copy, whose original may submit it")
+        return not is_copy
+
+    def _discard_stale_deferral(self) -> None:
+        """Do so as soon as the estimate is current. Later training would get the old base, and be refused with it."""
+        monitor, limit_rounds = self._monitor, self._monitor.status.staleness_limit_rounds
+        age_rounds = monitor.estimate.round_index - self._get_base_round_index()
+        if self._deferral and monitor.is_mixing and not monitor.is_alone and age_rounds > limit_rounds:
+            self._record_stale_progress(
+                f"its base is {age_rounds} rounds old; staleness_limit_rounds is {limit_rounds}"
+            )
+            self._load_estimate(keep_progress=False)
+
+    def _record_stale_progress(self, reason: object) -> None:
+        # With a budget, this is the usual end of an interval that a dormant period has interrupted.
+        level = logging.WARNING if self._monitor.status.budget_remaining_s is None else logging.INFO
+        logger.log(level, "discarded the local progress: %s", reason)
+        self._counters["stale_updates"] += 1
 
     def _set_base(self, round_index: int) -> None:
         self._base_round_offset = round_index - self._monitor.blocked_round_count
@@ -226,20 +282,13 @@ class UpdateSaver:
             if step.base and self._deferral:
                 self._deferral = replace(self._deferral, base_round_index=step.base.round_index)
         has_progress = any(values.any() for values in progress.values())
-        checkpoint = self._encode_checkpoint(progress if has_progress else None)
+        self._save_checkpoint(self._encode_checkpoint(progress if has_progress else None))
+
+    def _save_checkpoint(self, checkpoint: bytes) -> None:
         with _convert_state_error():
             self._session.run_write(partial(self._peer.save_checkpoint, checkpoint))
 
-    def _submit_deferred_step(self, *, is_resuming: bool) -> None:
-        try:
-            self._submit_step()
-        except InvalidInputError as error:
-            if not is_resuming:
-                raise
-            logger.warning("dropped the progress that an earlier run had deferred: %s", error)
-            self._counters["diverged_updates"] += 1
-
-    def _submit_step(self) -> bool:
+    def _submit_step(self, exact_progress: Tensors | None = None) -> bool:
         scale, state = 1.0, self._build_checkpoint()
         total_step_count = state.step_count
         step_count = total_step_count - self._origin_step_count
@@ -251,16 +300,17 @@ class UpdateSaver:
             step_count = min(total_step_count, self._settings.steps_per_update)
         if self._drop_diverged_step(scale, step_count):
             return False
-        checkpoint, self._origin_step_count = self._encode_checkpoint(), total_step_count
+        update_id = f"trainer-{secrets.token_hex(8)}"
+        checkpoint, self._origin_step_count = self._encode_checkpoint(update_id=update_id), total_step_count
         self._interrupted_interval_count = 0
         if scale != 1:
             self._counters["scaled_updates"] += 1
         # With no other peer the estimate has not moved, so the base is never outdated.
         base = None if self._monitor.is_alone else Estimate({}, self._get_base_round_index(), is_current=True)
         with self._undo_invalid_progress():
-            delta = self._local_model.compute_step(scale)
+            delta = self._local_model.compute_step(scale) | (exact_progress or {})
             deferral_id = self._deferral_id if self._deferral else None
-            step = _Step(delta, checkpoint, self.generation, base, state.weight, deferral_id)
+            step = _Step(delta, checkpoint, self.generation, base, state.weight, deferral_id, update_id)
             run_to_completion(lambda: self._take_step(step))
             return self._save_step(step)
 
@@ -311,10 +361,12 @@ class UpdateSaver:
             self._reset_training_state()
             raise
 
-    def _encode_checkpoint(self, deferred_progress: Tensors | None = None) -> bytes:
+    def _encode_checkpoint(self, deferred_progress: Tensors | None = None, update_id: str | None = None) -> bytes:
+        """`update_id` is that of the step with which the checkpoint is saved."""
+        open_step_ids = (*self._monitor.open_step_ids, *filter(None, [update_id]))
         recent_steps = tuple(self._divergence_guard.recent_steps)
         checkpoint = replace(self._build_checkpoint(), generation=self.generation, recent_steps=recent_steps)
-        checkpoint = replace(checkpoint, deferral_id=self._deferral_id)
+        checkpoint = replace(checkpoint, deferral_id=self._deferral_id, open_step_ids=open_step_ids)
         if deferred_progress:
             checkpoint = replace(checkpoint, deferral=self._deferral, deferred_progress=deferred_progress)
         return encode_checkpoint(checkpoint)
@@ -342,10 +394,7 @@ class UpdateSaver:
             self._unsaved_step = None
             if isinstance(error, InvalidInputError):
                 raise
-            # With a budget, this is the usual end of an interval that a dormant period has interrupted.
-            level = logging.WARNING if self._monitor.status.budget_remaining_s is None else logging.INFO
-            logger.log(level, "discarded the local progress: %s", error)
-            self._counters["stale_updates"] += 1
+            self._record_stale_progress(error)
             self._load_estimate(keep_progress=False)
             return False
         self._monitor.record_step(step.delta, receipt)
@@ -365,7 +414,13 @@ class UpdateSaver:
     def _load_estimate(self, *, keep_progress: bool) -> None:
         step = self._monitor.pending_step
         offset = step.delta if step and self._monitor.has_unpublished_step else None
+        is_all_deferred = (
+            keep_progress and self._deferral and self._local_model.measure_progress() == self._deferred_norm
+        )
         self._local_model.load_estimate(self._monitor.estimate.tensors, keep_progress=keep_progress, offset=offset)
+        if is_all_deferred:
+            # The load has rounded the progress, which must not count as another interval.
+            self._deferred_norm = self._local_model.measure_progress()
         self._loaded_estimate = self._monitor.estimate
         if not keep_progress:
             self._interrupted_interval_count = 0
