@@ -11,7 +11,7 @@ import numpy as np
 import pytest
 
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.parts import decode_parts
+from pushsum.accounts.parts import decode_parts, find_author_parts
 from pushsum.accounts.records import BranchInstalled, StepBlockApplied, StepDropped, StepSaved
 from pushsum.accounts.sums import Lane
 from pushsum.aggregation.batch import BatchTask
@@ -36,26 +36,43 @@ class Branch:
     # The model from which the swarm has trained.
     origin: np.ndarray
     coefficients: dict = field(default_factory=dict)
-    # The weight of each block that it has, by (chain_id, height).
-    block_weights: dict = field(default_factory=dict)
+    # The weight and the author count of each block that it has, by (chain_id, height).
+    blocks: dict = field(default_factory=dict)
     # How much of each step it has at least. Only pairs publish a step in parts.
     fractions: dict = field(default_factory=dict)
+    manifest: Manifest = field(default_factory=Manifest)
+    chain_id: int = 0
+
+    @property
+    def rank(self):
+        return len({chain_id for chain_id, _ in self.blocks}), len(self.blocks), self.chain_id
+
+
+def weigh_lead(branch, other):
+    """Return the weight of the blocks that `other` lacks, times the fraction of their steps that it lacks too."""
+    blocks = {head: each for head, each in branch.blocks.items() if head not in other.blocks}
+    chain_ids = {chain_id for (chain_id, _), (_, author_count) in blocks.items() if author_count}
+    block_count, lacked_count = sum(chain_id in chain_ids for chain_id, _ in blocks), 0
+    for author_id in branch.manifest.list_author_ids():
+        ranges, parts = branch.manifest.list_ranges(author_id), find_author_parts(branch.manifest.parts, author_id)
+        count = sum(stop - start - other.manifest.count_labels(author_id, start, stop) for start, stop in ranges)
+        lacked_count += min(block_count, count + sum(bool(other.manifest.list_missing_parts(each)) for each in parts))
+    step_count = sum(author_count for _, author_count in blocks.values())
+    return sum(weight for weight, _ in blocks.values()) * min(1, lacked_count / max(1, step_count))
 
 
 def merge_branches(first, second):
-    """Return the average, weighted by the step weight that each branch has and the other lacks."""
-    first_weight, second_weight = (
-        sum(weight for head, weight in each.block_weights.items() if head not in other.block_weights)
-        for each, other in ((first, second), (second, first))
-    )
-    fraction = second_weight / (first_weight + second_weight) if first_weight + second_weight else 0.5
+    """Return the average, weighted by the steps that each branch has and the other lacks."""
+    first_weight, second_weight = weigh_lead(first, second), weigh_lead(second, first)
+    fraction = second_weight / total if (total := first_weight + second_weight) else float(second.rank > first.rank)
     coefficients = {
         step: (1 - fraction) * first.coefficients.get(step, 0) + fraction * second.coefficients.get(step, 0)
         for step in first.coefficients | second.coefficients
     }
     origin = (1 - fraction) * first.origin + fraction * second.origin
     fractions = {step: max(first.fractions.get(step, 0), second.fractions.get(step, 0)) for step in coefficients}
-    return Branch(origin, coefficients, first.block_weights | second.block_weights, fractions)
+    blocks, manifest = first.blocks | second.blocks, first.manifest | second.manifest
+    return Branch(origin, coefficients, blocks, fractions, manifest, (second if fraction > 0.5 else first).chain_id)
 
 
 class StripeChecker:
@@ -106,10 +123,16 @@ class StripeChecker:
         assert block.divisor >= weight * (1 - 1e-9), f"the divisor {block.divisor} magnifies a step weight of {weight}"
         head = block.head.chain_id, block.head.height
         assert head not in self.branches, f"two blocks have the head {head}"
-        self.branches[head] = Branch(parent.origin, coefficients, parent.block_weights | {head: weight}, fractions)
+        blocks, manifest = parent.blocks | {head: (weight, len(weights))}, parent.manifest | block.manifest
+        self.branches[head] = Branch(parent.origin, coefficients, blocks, fractions, manifest, head[0])
 
     def merge_heads(self, heads):
-        return reduce(merge_branches, (self.branches[head] for head in sorted(heads.items())))
+        branches, redundant = sorted(map(self.branches.get, heads.items()), key=lambda each: each.rank), []
+        for branch in branches[:] if len(branches) > 2 else ():
+            others = [each for each in branches if each is not branch]
+            if others and not weigh_lead(branch, reduce(merge_branches, others)):
+                branches, redundant = others, [*redundant, branch]
+        return reduce(merge_branches, sorted(branches, key=lambda each: each.chain_id) + redundant)
 
     def check_values(self, heads, values):
         branch = self.merge_heads(heads)
@@ -203,4 +226,5 @@ class StepChecker:
                 stripe.record_block(record.block.expand_manifest(state.progress[index].manifest))
             case BranchInstalled(header=header) if not header.manifest:
                 origin = np.frombuffer(record.data or state.compute_origin(index), state.schema.estimate_dtype)
-                stripe.branches.setdefault((header.head.chain_id, header.head.height), Branch(origin.astype(float)))
+                head = header.head.chain_id, header.head.height
+                stripe.branches.setdefault(head, Branch(origin.astype(float), blocks={head: (0, 0)}, chain_id=head[0]))

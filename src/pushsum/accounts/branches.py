@@ -9,21 +9,25 @@ only one run of one peer may extend at a time. A branch records how much of ever
 | that has its head | its replacement |
 | any other | concurrent: both stay until a block has both as parents |
 
-The merge of two branches is their average, weighted by the step weight that each has and the other lacks. Their sum
-would overshoot, because both sides of a partition train towards the same optimum. A step that both have counts once.
+The merge of two branches is their average, weighted by the steps that each has and the other lacks. Their sum would
+overshoot, because both sides of a partition train towards the same optimum. Two blocks can have the same step, if the
+writer of one stopped before it spread. Such a step counts once, and gives its branches no weight.
 If their origins are incompatible, the merge is one of them, and lists the other's steps as discarded.
 
 All values are immutable, so a caller detects a change by identity.
 """
 
+from collections import Counter
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
+from operator import or_
 from typing import Annotated
 
 import numpy as np
 
 from pushsum.accounts.increments import decode_increments, encode_increments
-from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.origins import BranchOrigin, are_compatible, find_first_step, is_first_kept, subtract_labels
 from pushsum.accounts.parts import Part, decode_parts
 from pushsum.accounts.sums import Height, Heights, Identifier, WeightUnits
@@ -99,6 +103,19 @@ class BranchHeader:
     @property
     def step_count(self) -> int:
         return sum(each.step_count for each in self.totals.values())
+
+    @property
+    def counted(self) -> Manifest:
+        return subtract_labels(self.manifest, self.discarded) if self.discarded else self.manifest
+
+    @property
+    def rank(self) -> tuple[bool, int, int, int]:
+        """Of branches with the same steps, that of the greatest rank stays.
+
+        A failover starts a chain, so it is the one that has spread, and from which the authors have their receipts.
+        """
+        block_count = sum(each.height for each in self.totals.values())
+        return self.origin is None, len(self.totals), block_count, self.head.chain_id
 
     def has_block(self, chain_id: int, height: int) -> bool:
         return chain_id in self.totals and self.totals[chain_id].height >= height
@@ -220,7 +237,8 @@ class Progress:
         return Progress(others | {head.chain_id: branch})
 
     def _merge_parents(self, parents: Heights) -> Branch:
-        return reduce(_merge_branches, (self.branches[chain_id] for chain_id in sorted(parents)))
+        branches = _order_branches(self.branches[chain_id] for chain_id in parents)
+        return reduce(lambda first, second: merge_branches(first, second, _compute_fraction), branches)
 
 
 def _add_steps(manifest: Manifest, added: Manifest) -> Manifest:
@@ -229,10 +247,25 @@ def _add_steps(manifest: Manifest, added: Manifest) -> Manifest:
     return manifest | added | Manifest.from_parts(dropped)
 
 
-def _merge_branches(first: Branch, second: Branch) -> Branch:
+def _order_branches(branches: Iterable[Branch]) -> list[Branch]:
+    """Return `branches` by chain id, but last those whose steps the others have, so that they get no weight."""
+    needed, redundant = sorted(branches, key=lambda each: each.header.rank), list[Branch]()
+    for branch in needed[:] if len(needed) > 2 else ():
+        others = [each.header for each in needed if each is not branch]
+        totals = reduce(unite_totals, (each.totals for each in others), dict[int, ChainTotal]())
+        if others and not _weigh_lead(branch.header, totals, reduce(or_, (each.counted for each in others))):
+            needed.remove(branch)
+            redundant.append(branch)
+    return sorted(needed, key=lambda each: each.header.head.chain_id) + redundant
+
+
+def merge_branches(
+    first: Branch, second: Branch, compute_fraction: Callable[[BranchHeader, BranchHeader], float]
+) -> Branch:
+    """`compute_fraction` returns the share of `second` in the average."""
     first_origin, second_origin = first.header.origin, second.header.origin
     if first_origin is None or second_origin is None or are_compatible(first_origin, second_origin):
-        return _average_branches(first, second)
+        return _average_branches(first, second, compute_fraction(first.header, second.header))
     if is_first_kept(first_origin, first.header.step_count, second_origin, second.header.step_count):
         return _discard_branch(first, second.header)
     return _discard_branch(second, first.header)
@@ -249,22 +282,58 @@ def _discard_branch(kept: Branch, other: BranchHeader) -> Branch:
     return Branch(header, kept.values)
 
 
-def _average_branches(first: Branch, second: Branch) -> Branch:
-    totals = dict(first.header.totals)
-    for chain_id, total in second.header.totals.items():
-        if total.height > totals.get(chain_id, ChainTotal()).height:
-            totals[chain_id] = total
-    merged_units = sum(each.weight_units for each in totals.values())
-    second_units, first_units = (
-        max(0, merged_units - sum(total.weight_units for total in each.header.totals.values()))
-        for each in (first, second)
-    )
-    fraction = second_units / (first_units + second_units) if first_units + second_units else 0.5
+def _compute_fraction(first: BranchHeader, second: BranchHeader) -> float:
+    first_weight = _weigh_lead(first, second.totals, second.counted)
+    second_weight = _weigh_lead(second, first.totals, first.counted)
+    return second_weight / total if (total := first_weight + second_weight) else float(second.rank > first.rank)
+
+
+def _weigh_lead(header: BranchHeader, other_totals: dict[int, ChainTotal], other_labels: Manifest) -> float:
+    """Return the weight of the steps that `header` has, and a branch with `other_totals` and `other_labels` lacks.
+
+    Headers have no weights of single steps. If the other branch has some of the steps in the blocks that it lacks, the
+    rest therefore count with the mean weight of all.
+    """
+    block_count = step_count = step_units = inherited_units = 0
+    for chain_id, total in header.totals.items():
+        if total.height > (known := other_totals.get(chain_id, ChainTotal())).height:
+            units = max(0, total.weight_units - known.weight_units)
+            if total.step_count > known.step_count:
+                block_count += total.height - known.height
+                step_count += total.step_count - known.step_count
+                step_units += units
+            else:
+                # The training of an earlier release has no labels.
+                inherited_units += units
+    lacked_count = _count_lacked_steps(header.counted, other_labels, block_count) if step_count else 0
+    return to_float(inherited_units) + to_float(step_units) * min(1.0, lacked_count / max(1, step_count))
+
+
+def _count_lacked_steps(labels: Manifest, other: Manifest, block_count: int) -> int:
+    """Return how many steps of `labels` are not whole in `other`, with at most `block_count` for each author.
+
+    The first step of a run can have any number of labels.
+    """
+    lacked = view_rows(subtract_labels(Manifest(labels.data), Manifest(other.data)).data).tolist()
+    counts = Counter[int]()
+    for author_id, start, stop in lacked:
+        counts[author_id] += stop - start
+    for part in decode_parts(labels.parts):
+        counts[part.author_id] += bool(other.list_missing_parts(part))
+    return sum(min(each, block_count) for each in counts.values())
+
+
+def unite_totals(first: dict[int, ChainTotal], second: dict[int, ChainTotal]) -> dict[int, ChainTotal]:
+    return first | {key: each for key, each in second.items() if each.height > first.get(key, ChainTotal()).height}
+
+
+def _average_branches(first: Branch, second: Branch, fraction: float) -> Branch:
+    totals = unite_totals(first.header.totals, second.header.totals)
     values = first.values.astype(np.float64) * (1 - fraction) + second.values.astype(np.float64) * fraction
     heavier = second.header if fraction > 0.5 else first.header
     headers, discarded = (first.header, second.header), first.header.discarded | second.header.discarded
     for each in headers if discarded else ():
-        discarded = subtract_labels(discarded, subtract_labels(each.manifest, each.discarded))
+        discarded = subtract_labels(discarded, each.counted)
     origins = [each.origin for each in headers if each.origin is not None]
     origin = min(origins, key=lambda each: (each.first_step, each.digest)) if len(origins) == len(headers) else None
     manifest = first.header.manifest | second.header.manifest

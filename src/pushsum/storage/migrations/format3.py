@@ -5,9 +5,18 @@ from collections.abc import Iterator
 import numpy as np
 
 from pushsum.accounts.joins import JoinMap, encode_joins
-from pushsum.accounts.records import AccountInstalled, BlockApplied, EntryAdded, JoinsMerged, StepDropped, StepSaved
+from pushsum.accounts.records import (
+    AccountInstalled,
+    BlockApplied,
+    EntryAdded,
+    JoinsMerged,
+    StepBlockApplied,
+    StepDropped,
+    StepSaved,
+)
 from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState, apply_record
 from pushsum.storage.migrations.format3_gaps import unseal_foreign_entries
+from pushsum.storage.migrations.format3_merges import prepare_format3_merge
 from pushsum.storage.migrations.format3_steps import apply_step_record, convert_steps
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
@@ -29,6 +38,8 @@ def migrate_format3(snapshot: Payload, batches: Iterator[Payload], _: BlobLoader
 def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
     """Apply `record` as its writer did, since other peers hold the same bits and later records depend on them."""
     match record:
+        case ReplicaChanged(StepBlockApplied() as applied) if len(applied.block.parents) > 1:
+            prepare_format3_merge(state.replica, applied)
         case ReplicaChanged(StepSaved() | StepDropped() as step_record):
             apply_step_record(state.replica, step_record)
             return
