@@ -192,6 +192,17 @@ def test_a_tensor_that_one_member_updates_is_held_or_counted(policy, is_owner, s
     assert (tensors["w"][:size].std() > 0.005) == sum_counter(swarm, "exposed_uploads") == (policy == "upload")
 
 
+@pytest.mark.parametrize("as_step", [False, True])
+def test_members_that_must_hold_their_updates_cost_the_others_no_attempt(as_step):
+    swarm, members = create_trainers(small_batch_policy="hold")
+    submit_steps(swarm, members[:2], tensor_name="w", as_step=as_step)
+    submit_steps(swarm, sorted(set(NAMES) - set(members[:2])), as_step=as_step)
+    swarm.run_rounds(3)
+    tensors = swarm.devices[members[2]].get_estimate().tensors
+    assert tensors["v"].std() > 0.01 and tensors["w"].std() < 1e-3
+    assert sum_counter(swarm, "batches_failed") == sum_counter(swarm, "exposed_uploads") == 0
+
+
 @pytest.mark.parametrize("policy", ["upload", "hold"])
 @expect_failure("a peer without seeds settles its own step, which then spreads unmasked")
 def test_updates_that_a_peer_saved_while_alone_go_up_masked(policy):

@@ -41,6 +41,25 @@ def _list_updated_segments(reply: MemberReply) -> list[int]:
     return [index for index, is_updated in enumerate(reply.updated_segments) if is_updated]
 
 
+def _count_segment_updates(ring: Sequence[tuple[Contact, MemberReply]]) -> list[int]:
+    """Return for each member the least number of members that update one of its segments."""
+    update_count = sum(reply.has_update for _, reply in ring)
+    counts = Counter(index for _, reply in ring for index in _list_updated_segments(reply))
+    return [min((counts[each] for each in _list_updated_segments(reply)), default=update_count) for _, reply in ring]
+
+
+def _select_hidden_members(
+    ring: list[tuple[Contact, MemberReply]], min_count: int
+) -> list[tuple[Contact, MemberReply]]:
+    """Return the most members of which `min_count` update each updated segment."""
+    while True:
+        pairs = zip(ring, _count_segment_updates(ring), strict=True)
+        hidden = [member for member, count in pairs if count >= min_count or not member[1].has_update]
+        if len(hidden) == len(ring):
+            return ring
+        ring = hidden
+
+
 class BatchTask:
     def __init__(self, context: Context, collection: Collection, members: Sequence[Contact]) -> None:
         self._context = context
@@ -104,13 +123,12 @@ class BatchTask:
         self._state, self._calls, self._members = _State.UPLOADING, [], []
         self._masked_sum = None if batch_format is None else MaskedSum(self._bounds, batch_format)
         batch_id, keys = context.rng.getrandbits(63), [reply.public_key for _, reply in ring]
-        segment_counts = Counter(index for _, reply in ring for index in _list_updated_segments(reply))
+        segment_counts = _count_segment_updates(ring)
         for index, (contact, reply) in enumerate(ring):
             masks = None
             if batch_format is not None:
                 masks = MaskPlan(batch_id, batch_format, keys[index - 1], keys[(index + 1) % len(keys)])
-            segment_count = min((segment_counts[each] for each in _list_updated_segments(reply)), default=update_count)
-            request = MassRequest(self._collection, update_count, masks, segment_count)
+            request = MassRequest(self._collection, update_count, masks, segment_counts[index])
             self._members.append((reply.header, request))
             self._calls.append(self._start_call(contact, request))
 
@@ -122,7 +140,11 @@ class BatchTask:
             if isinstance(call.reply, MemberReply) and not call.reply.header.manifest.overlaps(header.manifest):
                 ring.append((call.contact, call.reply))
                 header += call.reply.header
-        if self._context.settings.upload_mode != "masked" or len(ring) < 2:
+        settings = self._context.settings
+        if settings.small_batch_policy == "hold" and self._collection.kind.needs_full_batch:
+            # The others would refuse their MassRequest, and each refusal can cost the batch an attempt.
+            ring = _select_hidden_members(ring, settings.min_aggregation_count)
+        if settings.upload_mode != "masked" or len(ring) < 2:
             return ring, None
         if (batch_format := self._plan_masks(ring)) is None:
             # An extent is malformed, or far above any valid mass.
