@@ -430,7 +430,8 @@ class Engine:
             # Beside the saved state, this is all that an author's offer depends on.
             replica = stripe.replica
             replica_inputs = replica.synced_at, replica.is_catching_up, replica.is_release_pending
-            inputs = offerer, is_training, stripe.tracker.route, replica_inputs, self._context.clock.mixed_at
+            mixed_at = self._context.clock.mixed_at if stripe.step_author.log.entries else None
+            inputs = offerer, is_training, stripe.tracker.route, replica_inputs, mixed_at
             poll_filter.poll_if_changed((self._record_count, inputs), self._route_offers, stripe, offerer, situation)
         is_ready_to_stop = self._handover.goal is not Goal.RUN and self.find_handover_blocker() is None
         for offer in self.metrics.advance(offerer, is_alone=situation.is_alone, is_ready_to_stop=is_ready_to_stop):
