@@ -13,3 +13,12 @@
 | **Each step with its own weight, and the author in the divisor with the greatest** | No step is magnified. In a large cohort it counts as it would alone. A lone trainer's light step counts less than alone. |
 
 These were compared by reasoning, not measured. An upload has at most 16 steps, since the event loop decodes each.
+
+**Measured.** Two real peers, 5M parameters and 5 s rounds, one run each. One peer saved 64 random steps while the other was off, was killed, and published them in 28 s, each exactly once.
+
+| Steps | Resident memory before, with 64 steps, and at most | Growth of the data directory |
+|---|---|---|
+| Uncompressed | 81, 587 and 634 MB | 436 MB |
+| Compressed | 78, 281 and 353 MB | 136 MB |
+
+Keeping the masses only on disk would save that memory, but the engine has no access to files. An upload's grid assumes that its steps are parallel, so the compressed sum of these independent steps had 1.8 times its own RMS as noise.
