@@ -8,7 +8,7 @@ from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.peer.waits import check_update_retained
 from pushsum.replication.replica import Replica
-from tests.protocol.faults import expect_failure, for_each_mixing, ignore_step_offers, is_published
+from tests.protocol.faults import expect_failure, for_each_mixing, ignore_step_offers, is_published, set_owner
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, list_owners, restart_peer, wait_until
 
 STALENESS_LIMIT_ROUNDS, STRIPE_SIZE = 8, 80
@@ -186,6 +186,42 @@ def test_a_copy_finishes_an_old_step_that_its_original_has_sent_to_one_stripe(mo
     wait_for_step(swarm, "phone", receipt)
     swarm.run_rounds(2)
     assert read_coefficients(swarm)[:, 0].min() > 0.1
+
+
+def test_changes_of_owner_do_not_age_a_step():
+    swarm = create_trained_swarm()
+    receipt = save_step(swarm, "phone", 0)
+    swarm.devices["phone"].stop()
+    for name in "ba" * STALENESS_LIMIT_ROUNDS:
+        set_owner(swarm, name)
+    assert all(each.block_count > STALENESS_LIMIT_ROUNDS + 2 for each in swarm.devices["a"].state.replica.progress)
+    swarm.devices["phone"].start()
+    wait_for_step(swarm, "phone", receipt)
+    swarm.run_rounds(2)
+    assert read_coefficients(swarm)[:, 0].min() > 0.1
+
+
+@for_each_mixing
+@pytest.mark.parametrize("is_first_step", [False, True])
+def test_the_scale_is_exact_after_a_whole_branch_from_peers_that_lack_the_block(monkeypatch, mixing, is_first_step):
+    swarm = (create_untrained_swarm if is_first_step else create_trained_swarm)(mixing=mixing)
+    device, advance = swarm.devices["phone"], Replica.advance
+    with monkeypatch.context() as patch:
+        state = device.state.replica
+        patch.setattr(Replica, "advance", lambda each: None if each._context.state is state else advance(each))
+        receipts = [save_step(swarm, "phone", index) for index in range(2)]
+        save_step(swarm, "b", OTHER_INDEX, step_weight=1000)
+        wait_until(swarm, lambda: read_coefficients(swarm)[:, 0].min() > 0)
+        device.stop()
+    train_others(swarm, 3)
+    for name in "ab":
+        restart_peer(swarm, name)
+    device.start()
+    wait_for_step(swarm, "phone", receipts[-1])
+    assert device.get_status().counters["branches_received"]
+    for receipt in receipts:
+        receipt = device.get_receipt(receipt.update_id)
+        assert receipt.is_scale_exact and receipt.scale / len(swarm.devices) == pytest.approx(1 / 1001, rel=0.01)
 
 
 def test_a_leave_returns_only_once_every_stripe_has_the_step(monkeypatch):

@@ -2,6 +2,7 @@
 
 import pytest
 
+from pushsum.accounts import author_divisors
 from pushsum.replication import recent_blocks
 from tests.protocol.faults import record_messages
 from tests.protocol.support import list_owners, wait_until
@@ -15,6 +16,7 @@ def test_the_scale_of_a_step_is_right_if_its_author_misses_later_blocks(
 ):
     if not is_block_kept:
         monkeypatch.setattr(recent_blocks, "_MAX_MANIFESTS_SIZE_BYTES", 0)
+        monkeypatch.setattr(author_divisors, "_MAX_VALUE_COUNT", 1)
     fleet = create_fleet(phone_count=4, min_cohort_count=1)
     swarm = fleet.swarm
 

@@ -26,6 +26,7 @@ from typing import Annotated
 
 import numpy as np
 
+from pushsum.accounts.author_divisors import MAX_DIVISOR, MIN_DIVISOR, AuthorDivisors, merge_divisors
 from pushsum.accounts.increments import decode_increments, encode_increments
 from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.origins import BranchOrigin, are_compatible, find_first_step, is_first_kept, subtract_labels
@@ -40,7 +41,7 @@ from pushsum.compression.rows import update_statistics
 from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import iterate_chunks, round_to_float32
 
-Divisor = Annotated[float, Range(1e-12, 1e40)]
+Divisor = Annotated[float, Range(MIN_DIVISOR, MAX_DIVISOR)]
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,6 +58,8 @@ class ChainTotal:
     # The step weight of all blocks up to `height` that are not discarded, and the sum of their author counts.
     weight_units: WeightUnits = 0
     step_count: Height = 0
+    # The number of those blocks that have steps. The others transfer the chain, or merge branches.
+    step_block_count: Height = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -99,6 +102,7 @@ class BranchHeader:
     origin: BranchOrigin | None = None
     # The labels of `manifest` that were trained from an incompatible origin, and do not count.
     discarded: Manifest = field(default_factory=Manifest)
+    author_divisors: AuthorDivisors = field(default_factory=AuthorDivisors)
 
     @property
     def step_count(self) -> int:
@@ -165,6 +169,10 @@ class Progress:
     def block_count(self) -> int:
         return sum(each.height for each in self.merged.header.totals.values()) if self.merged else 0
 
+    @cached_property
+    def step_block_count(self) -> int:
+        return sum(each.step_block_count for each in self.merged.header.totals.values()) if self.merged else 0
+
     def count_labels(self, author_id: int) -> int:
         return self.manifest.count_labels(author_id, 0, self.manifest.get_stop(author_id))
 
@@ -207,8 +215,9 @@ class Progress:
         if not block.manifest and (len(mass) or block.weight_units):
             raise ProtocolError(f"{name} has mass or weight, but an empty manifest")
         step_count = total.step_count + len(block.manifest.list_author_ids())
+        block_count = total.step_block_count + bool(block.manifest)
         totals = parent.header.totals | {
-            head.chain_id: ChainTotal(head.height, total.weight_units + block.weight_units, step_count)
+            head.chain_id: ChainTotal(head.height, total.weight_units + block.weight_units, step_count, block_count)
         }
         origin = parent.header.origin
         if origin is not None and block.manifest and not parent.header.manifest:
@@ -222,7 +231,8 @@ class Progress:
             )
         manifest = _add_steps(parent.header.manifest, block.manifest)
         header = BranchHeader(head, totals, manifest, divisor, statistics, origin, parent.header.discarded)
-        values = parent.values
+        divisors = parent.header.author_divisors.add_block(parent.header.manifest, block.manifest, manifest, divisor)
+        header, values = replace(header, author_divisors=divisors), parent.values
         if len(mass):
             values = _add_mass(values, mass, block.divisor)
             round_values(values, block.grids, head.chain_id, head.height)
@@ -238,7 +248,12 @@ class Progress:
 
     def _merge_parents(self, parents: Heights) -> Branch:
         branches = _order_branches(self.branches[chain_id] for chain_id in parents)
-        return reduce(lambda first, second: merge_branches(first, second, _compute_fraction), branches)
+        merged = reduce(lambda first, second: merge_branches(first, second, _compute_fraction), branches)
+        if len(branches) == 1:
+            return merged
+        sources = [(each.header.manifest, each.header.author_divisors) for each in branches]
+        divisors = merge_divisors(sources, merged.header.manifest)
+        return Branch(replace(merged.header, author_divisors=divisors), merged.values)
 
 
 def _add_steps(manifest: Manifest, added: Manifest) -> Manifest:

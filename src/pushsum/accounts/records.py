@@ -196,7 +196,7 @@ class BranchInstalled:
     header: BranchHeader
     # From `encode_branch_values`. Empty stands for `ReplicaState.compute_origin`.
     data: bytes
-    # By stop, the divisors of the blocks that have added this peer's steps to it, as far as they are known.
+    # Only in disk format 3, whose headers lack them: by stop, the divisors of the blocks with this peer's steps.
     divisors: dict[int, float] = field(default_factory=dict)
 
 
@@ -340,7 +340,8 @@ def _apply_step_record(
                 previous, progress = progress, progress.apply_block(block, mass, projector, row_weights)
                 added = block.expand_manifest(previous.find_parent(block).header.manifest).manifest
                 state.step_logs[index] = log.keep_unsent_rows(state.peer_id, added, projector, stripe.bounds)
-            divisors = {entry.stop: block.divisor for entry in log.entries}
+            manifest = progress.branches[block.head.chain_id].header.manifest
+            divisors = log.map_block_divisor(manifest, block.divisor, state.peer_id)
             _set_progress(state, index, progress, block.head.chain_id, divisors, is_own=is_own)
         case BranchInstalled(_, header, data, divisors):
             dtype = np.dtype(state.schema.estimate_dtype)
@@ -350,6 +351,7 @@ def _apply_step_record(
             # It does not show which rows of the remainder went with a step, and none may be sent twice.
             if installed.count_labels(state.peer_id) > progress.count_labels(state.peer_id):
                 state.step_logs[index] = replace(log, remainder=create_zero_mass())
+            divisors = divisors | log.map_branch_divisors(header.manifest, header.author_divisors, state.peer_id)
             _set_progress(state, index, installed, header.head.chain_id, divisors)
 
 
@@ -371,7 +373,7 @@ def _set_progress(
     if not is_own and any(header.has_block(*each) for each in log.unreplicated.items()):
         log = log.mark_replicated()
     own_head = {chain_id: header.head.height} if is_own else None
-    log = log.drop_stale_remainder(progress.block_count)
+    log = log.drop_stale_remainder(progress.step_block_count)
     state.step_logs[index] = log.drop_published(header.manifest, divisors, own_head)
     state.accounts[index] = state.accounts[index].drop_model_masses()
     state.logs[index] = state.logs[index].drop_join_remainder()

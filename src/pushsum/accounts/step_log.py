@@ -11,6 +11,7 @@ from itertools import takewhile
 
 import numpy as np
 
+from pushsum.accounts.author_divisors import AuthorDivisors
 from pushsum.accounts.author_log import IndexRange, Label, unite_ranges
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part, find_author_parts
@@ -38,7 +39,7 @@ class StepEntry:
     data: bytes
     # Only disk format 3 has added several steps to one entry.
     update_indexes: IndexRange
-    # `Progress.block_count` and the local time when it was saved.
+    # `Progress.step_block_count` and the local time when it was saved.
     base_block_count: int
     saved_at: float
     # For each segment, the grid's step and a bound on the mass in its whole tensor. A bound for the segment alone would
@@ -144,6 +145,30 @@ class StepLog:
         if (start := max([manifest.get_stop(author_id), *lent_stops])) >= first.stop:
             return [first], Part(author_id, first.start, first.stop)
         return entries, Part(author_id, start, entries[-1].stop)
+
+    def map_block_divisor(self, manifest: Manifest, divisor: float, peer_id: int) -> dict[int, float]:
+        """Return the `divisors` of `drop_published` for a block with `divisor`, whose branch has `manifest`.
+
+        If another copy of the disk has published later steps of an author, it may have dropped this one's.
+        """
+        stops = {each.author_id: each.stop for each in self.entries}
+        known_ids = {key for key, stop in stops.items() if key == peer_id or manifest.get_stop(key) <= stop}
+        return {each.stop: divisor for each in self.entries if each.author_id in known_ids}
+
+    def map_branch_divisors(self, manifest: Manifest, divisors: AuthorDivisors, peer_id: int) -> dict[int, float]:
+        """Return the `divisors` of `drop_published` for a whole branch, which shows each author's last block.
+
+        All uploads of a disk since its replica's last block overlap, so at most one counts, beside a lent one.
+        """
+        result: dict[int, float] = {}
+        added = [each for each in self.entries if each.record_publication(manifest, None) is not each]
+        for author_id in {each.author_id for each in added}:
+            entries = [each for each in added if each.author_id == author_id]
+            is_one_upload = len(entries) == 1 or (author_id == peer_id and not any(each.is_lent for each in entries))
+            if is_one_upload and (divisor := divisors.find_divisor(manifest, author_id)) is not None:
+                known = self.map_block_divisor(manifest, divisor, peer_id)
+                result |= {each.stop: divisor for each in entries if each.stop in known}
+        return result
 
     def drop_published(self, manifest: Manifest, divisors: dict[int, float], own_head: Heights | None) -> "StepLog":
         """Drop the entries that `manifest` has whole. `own_head` is the new block, if this peer wrote it.

@@ -71,7 +71,7 @@ class StepAuthor:
         self._loan: _Loan | None = None
         self._offer_at = context.clock.now + _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
         # The block count and whether the owner was lost, and the local time since which both are unchanged.
-        self._stripe_state, self._unchanged_since = (replica.progress.block_count, False), 0.0
+        self._stripe_state, self._unchanged_since = (replica.progress.step_block_count, False), 0.0
 
     @property
     def log(self) -> StepLog:
@@ -120,7 +120,7 @@ class StepAuthor:
         # Rounding can add a step, and so can the error of `peaks`.
         peaks = np.where(peaks > 0, (np.ceil(peaks / steps) + 1) * steps, 0.0)
         stop, indexes = max(self.log.issued_label + 1, min_label), (update_index, update_index)
-        block_count, saved_at = self._replica.progress.block_count, context.clock.local_time
+        block_count, saved_at = self._replica.progress.step_block_count, context.clock.local_time
         entry = StepEntry(
             context.state.peer_id,
             stop,
@@ -140,7 +140,7 @@ class StepAuthor:
         """Return the offer to send now, if any."""
         context, route = self._context, self._tracker.route
         self._drop_unusable_steps()
-        stripe_state = self._replica.progress.block_count, route is None and self._replica.synced_at is not None
+        stripe_state = self._replica.progress.step_block_count, route is None and self._replica.synced_at is not None
         if stripe_state != self._stripe_state:
             self._stripe_state, self._unchanged_since = stripe_state, context.clock.local_time
         if self._loan and (offerer.is_stopping or self._has_loan_ended(self._loan)):

@@ -30,7 +30,7 @@ def is_stale(context: Context, entry: StepEntry) -> bool:
     """
     state, update_index = context.state, entry.update_indexes[0]
     return not context.clock.is_recent(entry.saved_at) and all(
-        progress.block_count - each.base_block_count > context.settings.staleness_limit_rounds
+        progress.step_block_count - each.base_block_count > context.settings.staleness_limit_rounds
         for progress, log in zip(state.progress, state.step_logs, strict=True)
         if (each := log.find_entry(update_index)) is not None
     )

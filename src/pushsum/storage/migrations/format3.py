@@ -8,6 +8,7 @@ from pushsum.accounts.joins import JoinMap, encode_joins
 from pushsum.accounts.records import (
     AccountInstalled,
     BlockApplied,
+    BranchInstalled,
     EntryAdded,
     JoinsMerged,
     StepBlockApplied,
@@ -17,7 +18,7 @@ from pushsum.accounts.records import (
 from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState, apply_record
 from pushsum.storage.migrations.format3_gaps import unseal_foreign_entries
 from pushsum.storage.migrations.format3_merges import prepare_format3_merge
-from pushsum.storage.migrations.format3_steps import apply_step_record, convert_steps
+from pushsum.storage.migrations.format3_steps import apply_step_record, convert_steps, drop_stale_remainder
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
 
@@ -48,6 +49,8 @@ def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
         case ReplicaChanged(JoinsMerged(data)) if data:
             record = ReplicaChanged(JoinsMerged(encode_joins(_convert_joins(JoinMap(bytes(data[:-1]), data[-1])))))
     apply_record(state, record)
+    if isinstance(record, ReplicaChanged) and isinstance(record.record, StepBlockApplied | BranchInstalled):
+        drop_stale_remainder(state.replica, record.record.stripe_index)
 
 
 def convert_state(state: ShareState) -> ShareState:

@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from pushsum.accounts.branches import Branch, Progress
 from pushsum.accounts.records import StepDropped, StepSaved
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.step_log import StepEntry, StepLog, combine_bounds, combine_rms
@@ -11,6 +12,7 @@ from pushsum.base.weights import to_units
 from pushsum.core.state import ShareState
 
 _MAX_ENTRY_COUNT = 4
+_MAX_BLOCK_AGE = 2**32
 
 
 def apply_step_record(state: ReplicaState, record: StepSaved | StepDropped) -> None:
@@ -19,6 +21,12 @@ def apply_step_record(state: ReplicaState, record: StepSaved | StepDropped) -> N
         state.step_logs[index] = _add_entry(log, record.entry, state.stripes[index].bounds)
     else:
         state.step_logs[index] = _drop_oldest(log)
+
+
+def drop_stale_remainder(state: ReplicaState, stripe_index: int) -> None:
+    """Follows each change of the progress. Format 3 counted all blocks, and so never fewer than the current format."""
+    block_count = state.progress[stripe_index].block_count
+    state.step_logs[stripe_index] = state.step_logs[stripe_index].drop_stale_remainder(block_count)
 
 
 def convert_steps(state: ShareState) -> None:
@@ -39,9 +47,32 @@ def convert_steps(state: ShareState) -> None:
         replace(log, entries=tuple(map(correct_weight, log.entries)), dropped=(), uncertain_indexes=tuple(weights))
         for log in state.replica.step_logs
     ]
+    for index in range(len(state.replica.stripes)):
+        _convert_block_counts(state.replica, index)
     for key, receipt in receipts.recent.items():
         if receipts.find_step_label(receipt.update_index) is not None:
             receipts.recent[key] = replace(receipt, is_scale_exact=False)
+
+
+def _convert_block_counts(state: ReplicaState, stripe_index: int) -> None:
+    """Estimate how many blocks had steps, equally on all peers, and keep the ages of the log in those blocks."""
+    old, log = state.progress[stripe_index], state.step_logs[stripe_index]
+    state.progress[stripe_index] = new = Progress({key: _convert_branch(each) for key, each in old.branches.items()})
+
+    def convert_count(block_count: int) -> int:
+        # The height of a model from release 0.4 is a rank, far above any count.
+        age = old.block_count - block_count
+        return max(0, new.step_block_count - (age if age < _MAX_BLOCK_AGE else 0))
+
+    entries = tuple(replace(each, base_block_count=convert_count(each.base_block_count)) for each in log.entries)
+    last_count = convert_count(log.last_step_block_count)
+    state.step_logs[stripe_index] = replace(log, entries=entries, last_step_block_count=last_count)
+
+
+def _convert_branch(branch: Branch) -> Branch:
+    items = branch.header.totals.items()
+    totals = {key: replace(each, step_block_count=min(each.height, each.step_count)) for key, each in items}
+    return Branch(replace(branch.header, totals=totals), branch.values)
 
 
 def _add_entry(log: StepLog, entry: StepEntry, bounds: Bounds) -> StepLog:

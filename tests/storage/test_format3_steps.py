@@ -1,0 +1,43 @@
+"""The replay of steps that disk format 3 has added up or dropped together."""
+
+import numpy as np
+
+from pushsum.accounts.author_log import EntryId
+from pushsum.accounts.records import StepDropped, StepSaved, StepsUploaded
+from pushsum.accounts.state import create_state
+from pushsum.accounts.step_log import StepEntry
+from pushsum.accounts.sums import decode_mass, encode_mass
+from pushsum.base.weights import to_units
+from pushsum.core.state import ReceiptIssued, ReplicaChanged, ShareState, StepPending
+from pushsum.results import Receipt
+from pushsum.storage.migrations.format3 import apply_format3_record, convert_state
+from pushsum.tensors.schema import TensorSchema
+
+PEER_ID, BOUNDS = 7, (0, 8)
+
+
+def replay_steps(step_weights, *later_records):
+    state = ShareState("swarm", create_state(TensorSchema.from_tensors({"w": np.zeros(8)}), PEER_ID, 1), None)
+    for index, weight in enumerate(step_weights, 1):
+        data = encode_mass(weight * np.eye(8)[index], BOUNDS)
+        entry = StepEntry(PEER_ID, index, to_units(weight), data, (index, index), 0, 0.0, (1.0,), (weight,))
+        apply_format3_record(state, ReplicaChanged(StepSaved(0, entry)))
+        apply_format3_record(state, StepPending(str(index), weight, (PEER_ID, index)))
+        apply_format3_record(state, ReceiptIssued(Receipt(str(index), index, 0, 1.0, "digest"), None))
+    for record in later_records:
+        apply_format3_record(state, ReplicaChanged(record))
+    return convert_state(state)
+
+
+def test_a_sum_of_steps_gets_the_weight_of_its_heaviest():
+    state = replay_steps([1.0, 1.0, 1.0, 1000.0, 10.0])
+    *_, last = entries = state.replica.step_logs[0].entries
+    assert (len(entries), last.update_indexes, last.start, last.stop) == (4, (4, 5), 3, 5)
+    assert decode_mass(last.data, BOUNDS).tolist() == [0, 0, 0, 0, 1000, 10, 0, 0]
+    assert last.weight_units == to_units(1000.0)
+    assert not any(each.is_scale_exact for each in state.receipts.recent.values())
+
+
+def test_steps_that_shared_an_upload_are_dropped_together():
+    state = replay_steps([1.0] * 3, StepsUploaded(0, EntryId(PEER_ID, 0, 2)), StepDropped(0))
+    assert [each.update_indexes for each in state.replica.step_logs[0].entries] == [(3, 3)]
