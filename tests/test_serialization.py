@@ -39,7 +39,8 @@ MEMBER_NAMES = {
         JoinsMerged PeerIdReplaced JoinAdopted GenerationStarted StepSaved StepDropped StepBlockApplied
         StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved
         StepsUploaded
-        EntriesCounted WitnessWaitChanged AccountRenamed""",
+        EntriesCounted WitnessWaitChanged AccountRenamed
+        JoinSharingChanged""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

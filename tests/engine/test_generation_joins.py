@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm
+from pushsum.base.weights import to_units
+from pushsum.wire.messages.offers import OfferList
+from tests.protocol.faults import assert_stays_within, drop_messages, get_value
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, wait_until
 
 
 @pytest.mark.parametrize("generation_count", [0, 1])
@@ -19,3 +22,40 @@ def test_a_heavy_join_does_not_dilute_the_updates_of_a_trained_swarm(generation_
     add_peer(swarm, "heavy", 7.0, weight=1000.0)
     swarm.run_rounds(12)
     assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(3, rel=1e-3)
+
+
+def train_next_generation(swarm):
+    """Publish a generation of ones, and then a plain update of 3 and a step of 1."""
+    swarm.publish_generation("a")
+    swarm.run_rounds(8)
+    swarm.submit_update("a", {"w": np.full(8, 3.0)})
+    swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
+    swarm.run_rounds(8)
+
+
+@pytest.mark.parametrize("knows_other_newcomers", [False, True])
+def test_simultaneous_newcomers_never_move_a_trained_generation(knows_other_newcomers):
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    train_next_generation(swarm)
+    for name in "xyz":
+        add_peer(swarm, name, 7.0, seeds=["a"])
+    if knows_other_newcomers:
+        wait_until(swarm, lambda: all(get_node(swarm, name).overlay.connections for name in "xyz"))
+        for name in "yz":
+            contact = get_node(swarm, name).engine._context.contact
+            swarm.devices["x"].call(lambda core, now, contact=contact: core.node.overlay.traversal.connect(contact))
+    assert_stays_within(swarm, 3, 3, 12, "abc")
+    assert [get_value(swarm, name) for name in "xyz"] == pytest.approx([3] * 3, rel=1e-3)
+    assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(6)
+
+
+def test_a_peer_that_returns_with_an_unsent_join_does_not_magnify_updates():
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    add_peer(swarm, "late", 1.0, weight=3.0)
+    drop_messages(swarm, OfferList)
+    swarm.run_rounds(2)
+    swarm.devices["late"].stop()
+    swarm.network.intercept = None
+    train_next_generation(swarm)
+    swarm.devices["late"].start()
+    assert_stays_within(swarm, 2.5, 2.5, 12, "abc")

@@ -139,7 +139,7 @@ class AuthorLog:
     has_had_update: bool = False
     # What rounding has left of a joined model that is not final yet, as float32. The unsealed mass has had it too.
     join_remainder: Array = field(default_factory=create_zero_mass)
-    # The peer reached its swarm only in a later generation than that of its join, whose weight therefore has no mass.
+    # Only disk format 3 has used it.
     needs_adoption: bool = False
     # If only one update is unsealed, its values as they were submitted, and their factor. That saves a float64 copy.
     first_update: Array = field(default_factory=create_zero_mass)

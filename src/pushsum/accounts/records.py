@@ -69,7 +69,7 @@ class JoinRounded:
 
 @dataclass(frozen=True, slots=True)
 class AdoptionAdded:
-    """Ends `AuthorLog.needs_adoption`, and adds the mass in `data` to the unsealed mass."""
+    """Only disk format 3 has it. It adds the mass in `data` to the unsealed mass."""
 
     stripe_index: int
     data: bytes
@@ -136,6 +136,13 @@ class AccountInstalled:
 @dataclass(frozen=True, slots=True)
 class JoinsMerged:
     data: bytes
+
+
+@dataclass(frozen=True, slots=True)
+class JoinSharingChanged:
+    """Replaces `ReplicaState.is_join_shared`."""
+
+    is_shared: bool
 
 
 @dataclass(frozen=True, slots=True)
@@ -246,6 +253,7 @@ ReplicaRecord = (
     | EntriesCounted
     | WitnessWaitChanged
     | AccountRenamed
+    | JoinSharingChanged
 )
 
 
@@ -297,11 +305,11 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
         case PeerIdReplaced(peer_id):
             _replace_peer_id(state, peer_id)
         case GenerationStarted(number, schema, model):
-            is_unsent = all(log.needs_adoption or _has_unsent_join(state, log) for log in state.logs)
             state.start_generation(number, schema, model)
-            state.logs = [replace(log, needs_adoption=is_unsent) for log in state.logs]
+        case JoinSharingChanged(is_shared):
+            state.is_join_shared = is_shared
         case AdoptionAdded(index, data):
-            log = replace(state.logs[index], needs_adoption=False)
+            log = state.logs[index]
             state.logs[index] = log.add_mass(decode_mass(data, state.stripes[index].bounds), (0, 0)) if data else log
         case _:
             _apply_step_record(state, record)
@@ -397,10 +405,6 @@ def _add_contribution(state: ReplicaState, record: ContributionAdded) -> None:
         _mark_joined(state)
 
 
-def _has_unsent_join(state: ReplicaState, log: AuthorLog) -> bool:
-    return any(each.entry_id == EntryId(state.join_id, 0, 1) and not each.slots for each in log.entries)
-
-
 def _mark_joined(state: ReplicaState) -> None:
     state.has_joined = True
     if state.join_id not in state.joins:
@@ -436,7 +440,7 @@ def _set_accounts(state: ReplicaState, index: int, accounts: AccountSet) -> None
 
 def _replace_peer_id(state: ReplicaState, peer_id: int) -> None:
     old_id, was_forked = state.peer_id, state.is_forked
-    state.peer_id, state.is_forked = peer_id, False
+    state.peer_id, state.is_forked, state.is_join_shared = peer_id, False, True
     if not state.has_joined:
         state.join_id = JoinId(peer_id)
     for index, log in enumerate(state.logs):

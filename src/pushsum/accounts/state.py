@@ -58,6 +58,8 @@ class ReplicaState:
     # The generation's flat model. It is empty in generation 0, which starts from zeros.
     base: Array = field(default_factory=create_zero_mass)
     witness_wait: WitnessWait | None = None
+    # Whether another peer may have this peer's join. Until then, the join can move to a later generation.
+    is_join_shared: bool = True
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:

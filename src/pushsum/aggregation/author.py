@@ -22,7 +22,6 @@ from pushsum.accounts.grid import (
 )
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.records import (
-    AdoptionAdded,
     EntriesCounted,
     EntrySealed,
     JoinAdopted,
@@ -273,19 +272,6 @@ class Author:
             self._context.save_record(SlotsAdded(self._stripe.index, entry_ids, slot))
         return is_unchanged
 
-    def _adopt_updates(self) -> None:
-        """Add the mass with which this peer's weight leaves the updates of a trained swarm as they were."""
-        context, state, index = self._context, self._context.state, self._stripe.index
-        mass, other_units = (
-            self._replica.accounts.compute_total().mass,
-            state.get_weight_units(index) - state.weight_units,
-        )
-        is_needed = self._replica.progress.branches and len(mass) and other_units > 0
-        data = round_mass(context, index, mass * (state.weight_units / other_units)) if is_needed else b""
-        context.write(AdoptionAdded(index, data), False)
-        if data:
-            seal_entry(context, index)
-
     def _adopt_trained_model(self) -> None:
         """Replace an unsent joined model, of which only the weight would count and dilute the updates."""
         context, index = self._context, self._stripe.index
@@ -306,8 +292,6 @@ class Author:
     def _check_replica(self, accounts: AccountSet) -> None:
         """Seal what `accounts` has made due, such as a remainder that is too large for their model."""
         context, self._checked_accounts = self._context, accounts
-        if self.log.needs_adoption:
-            self._adopt_updates()
         if self._replica.progress.branches:
             self._adopt_trained_model()
         if (

@@ -268,6 +268,7 @@ class ShareNode:
         self.writer.delete_unused_blobs()
         self.models.handle_switch()
         self._restart_engine()
+        self.engine.renew_unshared_join()
         _logger.info("switched to generation %d", generation.number, extra={"generation_number": generation.number})
 
     def _join_if_possible(self) -> None:

@@ -14,9 +14,17 @@ from functools import cache
 import numpy as np
 
 from pushsum.accounts.author_log import Entry, EntryId, IndexRange
-from pushsum.accounts.joins import Join, JoinId, decode_joins
+from pushsum.accounts.joins import Join, JoinId, decode_joins, encode_joins
 from pushsum.accounts.labels import choose_step_label, choose_update_label
-from pushsum.accounts.records import ContributionAdded, EntryAdded, EntrySealed, PeerIdReplaced, ReplicaRecord
+from pushsum.accounts.records import (
+    ContributionAdded,
+    EntryAdded,
+    EntrySealed,
+    JoinSharingChanged,
+    JoinsMerged,
+    PeerIdReplaced,
+    ReplicaRecord,
+)
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, Lane, compact_mass, create_zero_mass, decode_mass, encode_values
 from pushsum.aggregation.author import compute_adoption, round_mass, seal_entry
@@ -232,6 +240,8 @@ class Engine:
                 stripe.select(values)[:] = convert_to_estimate(adopted, stripe.size, values.dtype)
         model = values if model is None or state.generation_number else model
         self._has_adopted = self.is_current
+        if not (state.joins or any(each.can_mix for each in self._context.connections)):
+            self._context.write(JoinSharingChanged(False), False)
         is_shared = bool(model.any()) and not (self.has_trained or state.generation_number)
         mass = create_zero_mass() if is_shared else compact_mass(model)
         self._context.save_record(ContributionAdded(mass, to_float(state.weight_units), (0, 0)))
@@ -244,6 +254,17 @@ class Engine:
         self._model_digest = state.compute_joined_digest()
         self._joins.recompute_digest()
         self._context.clock.schedule(self._context.clock.now)
+
+    def renew_unshared_join(self) -> None:
+        """After a switch of generation, join again if no other peer has this peer's join.
+
+        An earlier generation's weight counts without mass, and would dilute the updates that the swarm already has.
+        """
+        state = self._context.state
+        if not state.is_join_shared:
+            join = replace(state.joins[state.join_id], generation_number=state.generation_number)
+            self._context.save_record(JoinsMerged(encode_joins({state.join_id: join})))
+            self.save_join(state.base)
 
     def save_mass(
         self,
@@ -315,6 +336,13 @@ class Engine:
         return self._handover.find_blocker(is_alone=self.is_alone)
 
     def handle_connected(self, connection: Connection) -> None:
+        context = self._context
+        if not context.state.is_join_shared:
+            # Newcomers that are downloading the swarm's generation must not exchange joins of an earlier one.
+            if any(each.generation_number > context.state.generation_number for each in context.connections):
+                connection.can_mix = False
+                return
+            context.save_record(JoinSharingChanged(True))
         if len(self._neighbors.linked) < 2:
             self._neighbors.handle_connected()
         if connection.is_outbound:

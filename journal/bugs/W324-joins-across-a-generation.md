@@ -1,0 +1,20 @@
+# W324: a join of an earlier generation scaled a trained swarm's plain updates
+
+**Found by.** Three independent testers (language models), on real processes.
+
+**Symptom.** After a generation, with a step and a plain update since:
+
+- Three peers that joined together without `adopt` moved the model by 4%.
+- A phone that had joined before the generation, and stopped before its first upload, returned. The update then counted twice.
+
+**Cause.** A new peer saves its join before it learns of the generation. The weight of an earlier generation's join counts as soon as the map of joins has it, with no mass.
+To undo that dilution, the peer later added its weight times the average update. That average was already diluted by the other newcomers, and for the returning phone nothing had been diluted at all.
+
+**Fix.** The compensation is gone. A peer saves whether any other may have its join, before its first message to one. If none has at a switch, it joins again in the new generation,
+where one entry brings its weight together with the adopted mass. Until then it does not mix with other outdated peers while a partner has switched. Any other join is a member of the earlier generation.
+
+**Rejected.** Raising the version of a join that has spread. An account carries the greatest earlier weight that any owner has seen, so that weight could count twice.
+
+**Test.** `tests/engine/test_generation_joins.py`.
+
+**Cost.** One record and one sync at a peer's first contact. A newcomer that meets only peers that have yet to switch is a member of their generation, and divides the next one's updates as they do.
