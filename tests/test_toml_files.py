@@ -1,4 +1,5 @@
 import tomllib
+from dataclasses import asdict
 
 import pytest
 
@@ -10,7 +11,7 @@ from tests.fuzzing import fuzz_parser, limit_memory
 
 @pytest.mark.parametrize("settings", [SwarmSettings(), SwarmSettings(round_period_s=1e-05, max_update_norm=1e22)])
 def test_settings_round_trip(settings):
-    assert parse_settings(tomllib.loads(format_settings(settings)), "test") == settings
+    assert parse_settings(tomllib.loads(format_settings(asdict(settings))), "test") == settings
 
 
 @pytest.mark.parametrize(
@@ -94,7 +95,7 @@ def test_a_long_key_after_any_string_is_refused(value):
 
 
 def test_fuzzed_settings_are_parsed_or_refused():
-    samples = [format_settings(SwarmSettings()).encode(), b'round_period_s = 1\nmixing = "pairs"']
+    samples = [format_settings(asdict(SwarmSettings())).encode(), b'round_period_s = 1\nmixing = "pairs"']
     fuzz_parser(
         lambda data: parse_settings(parse_toml(data, "source"), "source"), samples, InvalidInputError, case_count=500
     )

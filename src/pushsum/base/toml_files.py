@@ -12,7 +12,7 @@ from typing import Any
 
 from pushsum.base.private_files import read_small_file
 from pushsum.errors import InvalidInputError
-from pushsum.settings import SwarmSettings, upgrade_setting_values
+from pushsum.settings import REMOVED_SETTING_NAMES, SwarmSettings, upgrade_setting_values
 
 MAX_FILE_SIZE_BYTES = 4 * 2**20
 # tomllib takes about 1 kB for each table, and memory that is quadratic in the number of parts of a dotted key.
@@ -85,14 +85,16 @@ def parse_settings(values: Mapping[str, Any], source: object) -> SwarmSettings:
         raise InvalidInputError(f"{source}: {error}") from error
 
 
-def format_settings(settings: SwarmSettings) -> str:
-    """Return `settings` as commented TOML. TOML has no null, so a setting that is None is commented out."""
+def format_settings(values: Mapping[str, Any], *, omits_defaults: bool = False) -> str:
+    """Return the settings `values` as commented TOML. One that is omitted, or None, is commented out."""
     paragraphs = []
-    for field in fields(settings):
-        value = getattr(settings, field.name)
-        comment = f"# {field.metadata['description']}\n"
-        if choices := field.metadata["choices"]:
-            comment += f"# One of {', '.join(map(json.dumps, choices))}.\n"
-        assignment = f"# {field.name} =" if value is None else f"{field.name} = {json.dumps(value)}"
+    declared = {each.name: each for each in fields(SwarmSettings)}
+    for name in [*(each for each in declared if each in values), *sorted(values.keys() & REMOVED_SETTING_NAMES)]:
+        value, comment, is_omitted = values[name], "", False
+        if field := declared.get(name):
+            comment, is_omitted = f"# {field.metadata['description']}\n", omits_defaults and value == field.default
+            if choices := field.metadata["choices"]:
+                comment += f"# One of {', '.join(map(json.dumps, choices))}.\n"
+        assignment = f"# {name} =" if value is None else f"{'# ' * is_omitted}{name} = {json.dumps(value)}"
         paragraphs.append(f"{comment}{assignment}\n")
     return "\n".join(paragraphs)

@@ -8,6 +8,7 @@ names the device of each certified public key, so that a revoked key cannot retu
 """
 
 import contextlib
+import dataclasses
 import fcntl
 import functools
 import hashlib
@@ -130,7 +131,8 @@ def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
         _sign_document(key, certificate, DocumentKind.SETTINGS, 1, encode_settings(SignedSettings(1, settings))),
     ):
         write_private_file(directory / document.kind.file_name, [document.data])
-    write_private_file(directory / SETTINGS_FILE_NAME, [_SETTINGS_TEMPLATE.format(format_settings(settings)).encode()])
+    settings_text = _SETTINGS_TEMPLATE.format(format_settings(dataclasses.asdict(settings)))
+    write_private_file(directory / SETTINGS_FILE_NAME, [settings_text.encode()])
     return compute_swarm_id(certificate.public_bytes(_DER))
 
 

@@ -8,6 +8,7 @@ module uses only the standard library: OpenSSL checks every signature, in a TLS 
 import base64
 import contextlib
 import hashlib
+import json
 import logging
 import os
 import re
@@ -202,6 +203,10 @@ def verify_credentials(content: CredentialsContent, pem_path: Path, path: Path) 
 
 
 def format_credentials(content: CredentialsContent, comment: str) -> str:
+    """The copy of the settings has the signed values that are no defaults, so the release that signed them reads it."""
+    values = (
+        json.loads(content.signed_settings.content)["swarm"] if content.signed_settings else asdict(content.settings)
+    )
     private_key = f'private_key = """\n{content.private_key_pem}"""\n' if content.private_key_pem else ""
     documents = {"revocation_list": content.revocation_list, "signed_settings": content.signed_settings}
     document_lines = "".join(
@@ -214,7 +219,7 @@ def format_credentials(content: CredentialsContent, comment: str) -> str:
         f"{document_lines}"
         f'certificate = """\n{content.certificate_pem}"""\n'
         f"{private_key}"
-        f"\n[settings]\n{format_settings(content.settings)}"
+        f"\n[settings]\n{format_settings(values, omits_defaults=True)}"
     )
 
 
