@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 
-from pushsum import CredentialsError, InvalidInputError, sign_settings
+from pushsum import Budget, CredentialsError, InvalidInputError, sign_settings
 from pushsum.cluster import Cluster
 from pushsum.core.node import ShareNode
 from tests.peer.support import create_model, wait_for_average, wait_until
@@ -140,3 +140,14 @@ def test_settings_of_another_swarm_are_refused(swarm_factory, open_peer):
     with pytest.raises(CredentialsError, match="not signed by the authority"):
         peer.install_settings(sign_text(swarm_factory(), "round_period_s = 9"))
     assert peer.get_settings().version == 1
+
+
+def test_settings_that_raise_a_budgets_minimum_do_not_keep_a_peer_from_their_reversal(swarm, open_peer):
+    host, options = (
+        open_peer("host"),
+        {"credentials": swarm.enroll_device(), "budget": Budget(duration_s=1e6, network_bytes=9e6)},
+    )
+    with open_peer("phone", seeds=[host.address], **options) as phone:
+        phone.install_settings(sign_text(swarm, "round_period_s = 0.05\nmixing = 'pairs'"))
+    host.install_settings(sign_text(swarm, "round_period_s = 0.05"))
+    wait_for_version([open_peer("phone", seeds=[host.address], **options)], 3)

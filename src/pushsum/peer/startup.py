@@ -72,8 +72,9 @@ def load_state(
     state = store.recover()
     if state is not None:
         _check_resume(config, credentials, schema, state)
-        if config.budget:
-            config.budget.check_minimums(state.schema, settings)
+        # Signed documents play no part: a peer that did not open could never receive the one that reverts them.
+        if config.budget and (schema or not state.generation_number):
+            config.budget.check_minimums(schema or state.schema, credentials.settings)
         return state
     if config.model is None or schema is None:
         raise _create_missing_model_error(config)
