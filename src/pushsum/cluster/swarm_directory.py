@@ -20,7 +20,7 @@ def open_swarm(directory: Path, values: dict[str, Any], *, may_create: bool) -> 
         return settings
     saved_settings = parse_settings_file(read_toml(settings_path), settings_path).swarm
     for name, saved_value in dataclasses.asdict(saved_settings).items():
-        if values.get(name, saved_value) != saved_value:
+        if name in values and getattr(settings, name) != saved_value:
             raise InvalidInputError(f"{name} is {values[name]!r}, but {settings_path} has {saved_value!r}")
     return saved_settings
 
