@@ -123,3 +123,29 @@ def test_a_schema_change_closes_the_peer(swarm, join_trainer, create_callback, t
         train_model(model, callback, 1)
     with pytest.raises(pushsum.PeerUnavailableError):
         callback.trainer.peer.get_status()
+
+
+@only_lightning
+def test_a_swap_for_the_validation_after_a_late_stop_is_not_submitted(create_callback, read_saved_value):
+    """Lightning's timer sets `should_stop` after all other callbacks have seen the batch."""
+    import lightning
+
+    class Module(lightning.LightningModule):
+        def training_step(self, batch, batch_index):
+            return self.network(batch)["loss"]
+
+        def validation_step(self, batch, batch_index):
+            pass
+
+        def configure_optimizers(self):
+            return torch.optim.SGD(self.parameters(), lr=1)
+
+    module, swapper, stopper = Module(), lightning.Callback(), lightning.Callback()
+    module.network, loader = CountingModel(), torch.utils.data.DataLoader(torch.zeros(8))
+    swapper.on_validation_start = lambda *_: module.network.value.data.sub_(0.5)
+    swapper.on_validation_end = lambda *_: module.network.value.data.add_(0.5)
+    stopper.on_train_batch_end = lambda trainer, *_: setattr(trainer, "should_stop", trainer.global_step == 3)
+    options = {"accelerator": "cpu", "logger": False, "enable_checkpointing": False, "num_sanity_val_steps": 0}
+    callbacks = [swapper, create_callback(), stopper]
+    lightning.Trainer(max_epochs=1, callbacks=callbacks, **options).fit(module, loader, loader)
+    assert read_saved_value() == pytest.approx(3)

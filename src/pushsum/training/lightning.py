@@ -1,12 +1,27 @@
 """The callback for Lightning. It needs the `lightning` extra."""
 
 import math
+from collections.abc import Callable
 from typing import Any
 
 from lightning.pytorch import Callback, LightningModule, Trainer
 from lightning.pytorch.utilities.exceptions import SIGTERMException
 
 from pushsum.training.callback import BaseCallback
+
+
+class _PauseCallback(Callback):
+    """Runs before all other callbacks, which may replace the weights in the first hook that follows the batches."""
+
+    def __init__(self, pause_training: Callable[[], None]) -> None:
+        self._pause_training = pause_training
+
+    def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        if trainer.state.fn == "fit" and not trainer.sanity_checking:
+            self._pause_training()
+
+    def on_train_epoch_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
+        self._pause_training()
 
 
 class LightningCallback(BaseCallback, Callback):
@@ -20,6 +35,7 @@ class LightningCallback(BaseCallback, Callback):
         # The first hook that always follows the restore of a checkpoint, which would otherwise count as progress.
         self._join_swarm(pl_module, trainer.world_size)
         self._global_step = trainer.global_step
+        _replace_pause_callback(trainer, [_PauseCallback(self._pause_training)])
 
     def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_idx: int) -> None:
         # `StochasticWeightAveraging` ends with an epoch that only computes the statistics of the averaged weights.
@@ -36,23 +52,18 @@ class LightningCallback(BaseCallback, Callback):
             self.trainer.step()
             if self.trainer.is_interrupted:
                 self._stop_fit(trainer)
-        # In any later hook, a callback that is listed before this one could already have replaced the weights.
+        # A callback that is listed after this one may replace the weights in this hook.
         if _is_last_consecutive_batch(trainer, batch_idx + 1):
             self._pause_training()
 
-    def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        if trainer.state.fn == "fit" and not trainer.sanity_checking:
-            self._pause_training()
-
-    def on_train_epoch_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        self._pause_training()
-
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._restore_minimums(trainer)
+        _replace_pause_callback(trainer, [])
         self._finish_training()
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
         self._restore_minimums(trainer)
+        _replace_pause_callback(trainer, [])
         # Lightning raises this one only between batches, so no optimizer step is half done.
         if isinstance(exception, SIGTERMException) and self._trainer:
             self._finish_training()
@@ -67,6 +78,11 @@ class LightningCallback(BaseCallback, Callback):
     def _restore_minimums(self, trainer: Trainer) -> None:
         if self._minimums:
             (trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps), self._minimums = self._minimums, None
+
+
+def _replace_pause_callback(trainer: Any, first_callbacks: list[Callback]) -> None:
+    """Assign a new list, since Lightning is iterating over the present one."""
+    trainer.callbacks = first_callbacks + [each for each in trainer.callbacks if not isinstance(each, _PauseCallback)]
 
 
 def _is_last_consecutive_batch(trainer: Trainer, batch_count: int) -> bool:
