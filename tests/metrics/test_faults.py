@@ -176,3 +176,18 @@ def test_a_member_that_stops_while_its_batch_waits_does_not_cost_the_upload_of_a
     window = read_windows(swarm, collector)[6]
     assert (window.peer_count, window.metrics["loss"].example_count) == (6, pytest.approx(21, rel=1e-12))
     assert window.metrics["loss"].mean == pytest.approx(expected_mean, rel=1e-12)
+
+
+def test_a_peer_that_was_read_on_the_smaller_side_gets_the_larger_sides_results():
+    swarm = create_fleet("abcdefg")
+    swarm.network.set_partition("abc")
+    for end_round in range(18, 67, 6):
+        run_until_round(swarm, end_round - 5)
+        record_losses(swarm, "abcdefg")
+        read_windows(swarm, "a")
+    assert read_windows(swarm, "a")[18].peer_count == 3
+    swarm.network.heal()
+    for end_round in range(72, 97, 6):
+        run_until_round(swarm, end_round)
+        read_windows(swarm, "a")
+    assert [read_windows(swarm, "a")[each].peer_count for each in range(18, 49, 6)] == [4] * 6

@@ -14,6 +14,7 @@ from tests.metrics.support import (
     run_until_round,
     stop_peers,
 )
+from tests.protocol.faults import expect_failure
 from tests.protocol.support import get_node, sum_counter, wait_until
 
 METHODS = ["close", "suspend", "leave", "throttle"]
@@ -38,6 +39,28 @@ def test_a_peer_that_stops_hands_over_its_open_window(method):
     window = read_windows(swarm, "a")[6]
     assert window.peer_count == 3
     assert {name: value.mean for name, value in window.metrics.items()} == {"loss": expected_mean, "only on d": 7}
+
+
+@pytest.mark.parametrize(
+    ("seed", "start_round"),
+    [
+        (0, 6.99),
+        (1, 7.0),
+        (3, 6.96),
+        pytest.param(0, 6.93, marks=expect_failure("L412: an upload's batch fails later")),
+    ],
+)
+def test_peers_that_stop_while_their_window_is_collected_keep_their_values(seed, start_round):
+    swarm = create_fleet("abcdefghijkl", seed=seed)
+    for name in swarm.devices:
+        record_metric(swarm, name, "loss", 1, 100)
+    collector = find_collector(swarm)
+    run_until_round(swarm, start_round)
+    for name in sorted(swarm.devices.keys() - {collector})[2:]:
+        stop_peers(swarm, name, "suspend")
+        swarm.scheduler.run_for(0.03)
+    run_until_round(swarm, 24.1)
+    assert read_loss(swarm, collector, 6) == (1, 1200)
 
 
 @pytest.mark.parametrize("paused_name", "bcd")

@@ -59,7 +59,7 @@ class MetricAuthor:
         # These two are by collection id: the entries of this peer's own stop, and what it has given for another's.
         self.stopping_entries: dict[int, MetricSum] = {}
         self._covers = BoundedDict[int, dict[str, MetricTotal]](_MAX_COVER_COUNT)
-        # By collection id, the time until which a request for promised cover is expected.
+        # By collection id, the time until which a request for a promised upload is expected.
         self._promises = BoundedDict[int, float](_MAX_COVER_COUNT)
 
     @property
@@ -94,10 +94,11 @@ class MetricAuthor:
             manifest, has_values = content.manifest, bool(_select_totals(content.totals, layout))
         elif self._find_cover_totals(layout):
             manifest, has_values = self._state.create_manifest(), True
-            self._promises.put(collection.collection_id, self._context.clock.now + _PROMISE_TIMEOUT_S)
         else:
             request.refuse()
             return
+        if collection.collection_id not in self.stopping_entries:
+            self._promises.put(collection.collection_id, self._context.clock.now + _PROMISE_TIMEOUT_S)
         request.send_reply(MemberReply(SumHeader(manifest), has_values, self._get_keys().public_key, VECTOR_EXTENT))
 
     def handle_mass_request(self, request: Request[CallBody], body: MassRequest, layout: MetricLayout) -> None:

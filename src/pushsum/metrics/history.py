@@ -3,6 +3,7 @@
 import math
 import random
 from collections.abc import Iterable
+from dataclasses import replace
 
 from pushsum.base.arrays import Buffer
 from pushsum.errors import ProtocolError
@@ -33,8 +34,8 @@ class MetricsHistory:
         # The connections of the last request, and its time.
         self._asked: list[Connection] = []
         self._asked_at = -math.inf
-        # When a read last asked neighbors, and when that was for the last request that got a reply.
-        self._catch_up_at = self._caught_up_at = -math.inf
+        # When a read last asked neighbors.
+        self._catch_up_at = -math.inf
 
     def has_window(self, end_round: int) -> bool:
         return end_round in self._windows
@@ -49,26 +50,26 @@ class MetricsHistory:
             del self._windows[end_round_index]
         self._clock.schedule(self._clock.now)
 
-    def request_windows(self, connections: list[Connection], window_count: int) -> None:
+    def request_windows(self, connections: list[Connection], request: MetricsRequest) -> None:
         self._asked, self._asked_at = connections, self._clock.now
         for connection in connections:
-            self._connections.send_request(connection, MetricsRequest(window_count), _REQUEST)
+            self._connections.send_request(connection, request, _REQUEST)
 
     def is_fetching(self) -> bool:
         is_unanswered = any(_REQUEST in each.requests for each in self._asked)
         return is_unanswered and not self._clock.is_due(self._asked_at + _FETCH_TIMEOUT_S)
 
     def catch_up(self, window_duration_s: float) -> bool:
-        """Ask neighbors for the windows that this peer may lack, unless it just has. Return False while waiting."""
+        """Ask neighbors for missing and better results of any age, unless it just has. Return False while waiting."""
         now = self._clock.now
         if now >= self._catch_up_at + _FETCH_TIMEOUT_S + window_duration_s / 2 and (
             neighbors := [each for each in self._connections if _REQUEST not in each.requests]
         ):
             # Public peers tend to run longest.
             neighbors.sort(key=lambda each: (each.contact.address is None, self._rng.random()))
-            window_count = min((now - self._caught_up_at) / window_duration_s + 2, MAX_WINDOW_COUNT)
+            peer_counts = {key: each.peer_count for key, each in self._windows.items()}
             self._catch_up_at = now
-            self.request_windows(neighbors[:_NEIGHBOR_COUNT], int(window_count))
+            self.request_windows(neighbors[:_NEIGHBOR_COUNT], MetricsRequest(MAX_WINDOW_COUNT, peer_counts))
         return not self.is_fetching()
 
     def get_metrics(self, window_count: int) -> FleetMetrics:
@@ -80,15 +81,15 @@ class MetricsHistory:
     def send_reply(self, connection: Connection, request: MetricsRequest, *, is_ready: bool) -> None:
         if not 0 < request.window_count <= MAX_WINDOW_COUNT:
             raise ProtocolError(f"window_count must be from 1 to {MAX_WINDOW_COUNT}, got {request.window_count!r:.40}")
-        report = b"".join(_SERIALIZER.encode(self.get_metrics(request.window_count))) if is_ready else b""
+        metrics, known = self.get_metrics(request.window_count), request.known_peer_counts
+        windows = tuple(each for each in metrics.windows if each.peer_count > known.get(each.end_round_index, -1))
+        report = b"".join(_SERIALIZER.encode(replace(metrics, windows=windows))) if is_ready else b""
         self._connections.send(connection, MetricsReply(report), resets_idle_time=False)
 
     def handle_reply(self, connection: Connection, reply: MetricsReply) -> None:
         if self._connections.complete_request(connection, _REQUEST) is not None:
             windows = decode_metrics(reply.report).windows
             self.add_windows(each for each in windows if each.end_round_index <= self._clock.swarm_round)
-            if windows and self._asked_at == self._catch_up_at and connection in self._asked:
-                self._caught_up_at = self._catch_up_at
 
 
 def decode_metrics(data: Buffer) -> FleetMetrics:

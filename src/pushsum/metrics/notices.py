@@ -4,7 +4,7 @@ from pushsum.metrics.state import RETENTION_ROUNDS, MetricsState
 from pushsum.overlay.connections import Connection
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbors
-from pushsum.wire.messages.metrics import MetricsNotice
+from pushsum.wire.messages.metrics import MetricsNotice, MetricsRequest
 
 _EMPTY_NOTICE = MetricsNotice((), 0, 0)
 
@@ -49,7 +49,7 @@ class NoticeGossip:
             if (notice := self._received.get(connection)) and _get_version(notice) > history.latest_version:
                 # An owner must not collect a window again that the swarm has finished.
                 missed_rounds = min(notice.latest_end_round - history.latest_version[0], RETENTION_ROUNDS)
-                history.request_windows([connection], max(1, -(-missed_rounds // window_rounds)))
+                history.request_windows([connection], MetricsRequest(max(1, -(-missed_rounds // window_rounds))))
 
 
 def _get_version(notice: MetricsNotice) -> tuple[int, int]:

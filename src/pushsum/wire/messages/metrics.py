@@ -122,6 +122,8 @@ class MetricsNotice:
 @dataclass(frozen=True, slots=True)
 class MetricsRequest:
     window_count: int
+    # By `end_round_index`, the `peer_count` of each result that the sender has. The reply has only better ones.
+    known_peer_counts: dict[RoundIndex, _CensusTotal] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
