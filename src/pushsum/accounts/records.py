@@ -7,12 +7,12 @@ import numpy as np
 from pushsum.accounts.account import AccountHeader, AccountSet, Block
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
-from pushsum.accounts.joins import Join, JoinId, decode_joins
+from pushsum.accounts.copies import replace_peer_id
+from pushsum.accounts.joins import Join, decode_joins
 from pushsum.accounts.origins import BranchOrigin, are_compatible
 from pushsum.accounts.state import ReplicaState, WitnessWait
 from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.sums import (
-    UNKNOWN_ACCOUNT_ID,
     Heights,
     Lane,
     SharedModel,
@@ -150,6 +150,10 @@ class PeerIdReplaced:
     """This disk is a copy. It gives up its accounts, and doubts its entries, which the other copy may send too."""
 
     peer_id: int
+    # The rounding remainder has no label, so both copies would send it. Format 3 kept it.
+    drops_remainder: bool = False
+    # `PossibleMove.account_id`, or 0 if the original may have been running.
+    move_account_id: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -228,6 +232,11 @@ class AccountRenamed:
     new_id: int
 
 
+@dataclass(frozen=True, slots=True)
+class MoveDecided:
+    """The copy has taken the place of its original, or has seen that run."""
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -254,6 +263,7 @@ ReplicaRecord = (
     | WitnessWaitChanged
     | AccountRenamed
     | JoinSharingChanged
+    | MoveDecided
 )
 
 
@@ -302,8 +312,10 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             state.merge_joins(decode_joins(data))
         case WitnessWaitChanged(wait):
             state.witness_wait = wait
-        case PeerIdReplaced(peer_id):
-            _replace_peer_id(state, peer_id)
+        case PeerIdReplaced(peer_id, drops_remainder, move_account_id):
+            replace_peer_id(state, peer_id, drops_remainder=drops_remainder, move_account_id=move_account_id)
+        case MoveDecided():
+            state.move = None
         case GenerationStarted(number, schema, model):
             state.start_generation(number, schema, model)
         case JoinSharingChanged(is_shared):
@@ -436,18 +448,3 @@ def _set_accounts(state: ReplicaState, index: int, accounts: AccountSet) -> None
     if absorbed_ids := log.unreplicated.keys() - accounts.by_id.keys():
         log = log.mark_replicated(absorbed_ids)
     state.logs[index] = log.clear_copy_doubts(manifest).trim_copied_entry(manifest).drop_final_entries(manifest, bounds)
-
-
-def _replace_peer_id(state: ReplicaState, peer_id: int) -> None:
-    old_id, was_forked = state.peer_id, state.is_forked
-    state.peer_id, state.is_forked, state.is_join_shared = peer_id, False, True
-    if not state.has_joined:
-        state.join_id = JoinId(peer_id)
-    for index, log in enumerate(state.logs):
-        doubted = log.add_slots(log.list_entry_ids(), {UNKNOWN_ACCOUNT_ID: 1})
-        own_ids = [each.entry_id for each in log.entries if each.has_update and each.entry_id.author_id == old_id]
-        copied_id = own_ids[-1] if own_ids and not was_forked else log.copied_id
-        next_label = int(log.unsealed_indexes is not None)
-        state.logs[index] = replace(doubted, sealed_label=0, next_label=next_label, gap_start=None, copied_id=copied_id)
-        state.logs[index] = state.logs[index].clear_copy_doubts(state.accounts[index].final_header.manifest)
-        state.step_logs[index] = replace(state.step_logs[index], issued_label=0, remainder=create_zero_mass())

@@ -17,7 +17,7 @@ from pushsum.accounts.branches import Progress
 from pushsum.accounts.joins import Join, JoinId, JoinMap, JoinTotals
 from pushsum.accounts.layout import split_model
 from pushsum.accounts.step_log import StepLog
-from pushsum.accounts.sums import Sum, add_masses, create_zero_mass
+from pushsum.accounts.sums import Heights, Sum, add_masses, create_zero_mass
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.weights import to_float
 from pushsum.errors import CorruptDataError
@@ -34,6 +34,19 @@ class WitnessWait:
     started_at: float
     # The youngest account that the peer had at the start of that run.
     last_account_id: int
+
+
+@dataclass(frozen=True, slots=True)
+class PossibleMove:
+    """This directory is a copy of one that had stopped cleanly. See `engine/moves.py`."""
+
+    former_id: int
+    # The account that its entries doubt. It does not exist until the move is confirmed.
+    account_id: int
+    # By stripe index, the accounts of `former_id`.
+    heights: tuple[Heights, ...]
+    # The peer ids of the other members at that time.
+    witness_ids: tuple[int, ...]
 
 
 @dataclass(eq=False)
@@ -60,6 +73,7 @@ class ReplicaState:
     witness_wait: WitnessWait | None = None
     # Whether another peer may have this peer's join. Until then, the join can move to a later generation.
     is_join_shared: bool = True
+    move: PossibleMove | None = None
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:
@@ -79,7 +93,7 @@ class ReplicaState:
 
     def start_generation(self, number: int, schema: TensorSchema, base: Array) -> None:
         """Drop all mass, and keep only the joins."""
-        self.generation_number, self.schema, self.base = number, schema, base
+        self.generation_number, self.schema, self.base, self.move = number, schema, base, None
         self.stripes = split_model(schema)
         count = len(self.stripes)
         self.accounts, self.logs = [AccountSet()] * count, [AuthorLog()] * count

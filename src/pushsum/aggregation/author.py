@@ -214,10 +214,14 @@ class Author:
         return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments, data=data)
 
     def _find_open_join(self) -> dict[int, int]:
-        """Return this peer's weight by its join id, unless its join is final."""
-        join_id = self._context.state.join_id
-        units = sum(each.weight_units for each in self.log.entries if each.entry_id == EntryId(join_id, 0, 1))
-        return {join_id: units} if units > 0 else {}
+        """Return this peer's weight by its join id, unless its join is final. A fork can also drop a final one."""
+        state = self._context.state
+        entry_id, join = EntryId(state.join_id, 0, 1), state.joins.get(state.join_id)
+        units = sum(each.weight_units for each in self.log.entries if each.entry_id == entry_id)
+        # The weight of a migrated directory, which has a new peer id, is in other entries.
+        if not units and join and join.generation_number == state.generation_number and state.peer_id == state.join_id:
+            units = 0 if entry_id.is_in(self._replica.accounts.final_header.manifest) else join.weight_units
+        return {state.join_id: units} if units > 0 else {}
 
     def _round_part(self, term: Term) -> Float64Array:
         """Return the mass of `term` on a grid, which masks need."""

@@ -19,11 +19,11 @@ def is_copied_directory(writer: RecordWriter) -> bool:
     return saved is not None and writer.archive.get_blob_identity(saved.blob_name) != saved.file_identity
 
 
-def renew_identity(writer: RecordWriter, rng: random.Random) -> None:
+def renew_identity(writer: RecordWriter, rng: random.Random, *, is_stopped: bool = False) -> None:
     """Replace the blob, unless `writer.is_exhausted`. Such a run changes nothing that a copy could repeat."""
     if writer.is_exhausted:
         return
     name = f"identity-{rng.getrandbits(63):016x}"
     writer.archive.save_blob(name, [])
-    writer.write_record(DirectoryIdentity(name, writer.archive.get_blob_identity(name)), sync=True)
+    writer.write_record(DirectoryIdentity(name, writer.archive.get_blob_identity(name), is_stopped), sync=True)
     writer.delete_unused_blobs()

@@ -244,6 +244,7 @@ class ShareNode:
             wall_time=self.clock.wall_time,
             # Before its first start, a directory cannot tell whether it is a copy.
             is_copy=is_copy or self.state.identity is None,
+            may_be_moved=self.state.identity is not None and self.state.identity.is_stopped,
             has_budget=self._budget.has_budget,
             metrics=self.metrics,
             is_name_revoked=self.documents.is_name_revoked,
@@ -318,7 +319,7 @@ class ShareNode:
         if self.phase is Phase.LEFT:
             self.writer.write_record(SwarmLeft(), sync=True)
         self.save_clock()
-        renew_identity(self.writer, self.rng)
+        renew_identity(self.writer, self.rng, is_stopped=self.is_finished)
         self.overlay.connections.broadcast(PeerDeparture(has_left=self.phase is Phase.LEFT))
         if self.run_state is RunState.DORMANT:
             self.overlay.connections.close_all()

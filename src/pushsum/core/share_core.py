@@ -349,7 +349,7 @@ class ShareCore:
         """Call it before a clean stop, so that a restore of any backup of this run is detected."""
         node = self._set_time(now)
         node.save_clock()
-        renew_identity(node.writer, node.rng)
+        renew_identity(node.writer, node.rng, is_stopped=True)
 
     def get_ledger_report(self, now: float) -> JoinReport:
         return build_running_report(self._set_time(now))

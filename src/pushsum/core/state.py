@@ -30,6 +30,8 @@ class DirectoryIdentity:
 
     blob_name: str
     file_identity: str | None
+    # Whether it was created by a clean stop.
+    is_stopped: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -35,6 +35,7 @@ from pushsum.base.weights import to_float
 from pushsum.codec.masking import MaskKeys
 from pushsum.engine.bodies import create_calls
 from pushsum.engine.handover import Goal, Handover
+from pushsum.engine.moves import MoveCheck
 from pushsum.engine.offers import OfferRouter
 from pushsum.engine.ownership import Situation
 from pushsum.engine.pace import Pace
@@ -90,12 +91,14 @@ class Engine:
         incarnation: int,
         wall_time: float,
         is_copy: bool,
+        may_be_moved: bool = False,
         has_budget: bool = False,
         metrics: MetricsState | None = None,
         is_name_revoked: Callable[[str], bool] = lambda _: False,
     ) -> None:
         """Resume `state`. If it `is_copy` of another disk, it gets a new `peer_id`.
 
+        A copy `may_be_moved` if that disk had stopped cleanly.
         `is_alone` returns whether the overlay knows of no address of another peer.
         """
         peer_id = rng.getrandbits(63) if is_copy or state.is_forked else state.peer_id
@@ -111,7 +114,8 @@ class Engine:
         # No other disk can have issued labels of an id that this run has drawn.
         self._needs_gap = peer_id == state.peer_id
         if peer_id != state.peer_id:
-            context.save_record(PeerIdReplaced(peer_id))
+            move_account_id = 1 + rng.getrandbits(40) if may_be_moved and not state.is_forked else 0
+            context.save_record(PeerIdReplaced(peer_id, drops_remainder=True, move_account_id=move_account_id))
         self._context = context
         self._has_no_contacts = is_alone
         self._min_label = choose_update_label(state, wall_time, rng, is_resumed=self._needs_gap)
@@ -132,6 +136,7 @@ class Engine:
         self._offer_filters = [PollFilter(clock) for _ in state.stripes]
         trackers, replicas = [each.tracker for each in self._stripes], [each.replica for each in self._stripes]
         self._witnesses = Witnesses(context, neighbors, replicas)
+        self._move_check = MoveCheck(context, neighbors, self._stripes)
         self._reporter = Reporter(context, neighbors, trackers, replicas)
         self._mixer: Mixer | None = None
         if epochs is not None:
@@ -399,6 +404,7 @@ class Engine:
         self._witnesses.advance(is_alone=is_alone, is_leaving=self._handover.goal is Goal.LEAVE)
         if self.needs_new_id:
             return
+        self._move_check.advance(self._joins.digest)
         capability = self._find_capability(is_reachable)
         owned_indexes = tuple(each.layout.index for each in self._stripes if each.ownership.term)
         has_stalled = self._pace.is_throttled or any(each.ownership.has_stalled for each in self._stripes)

@@ -199,6 +199,11 @@ class Ownership:
                 term.step_writer.start_due_collections(is_alone=situation.is_alone, is_draining=is_draining)
         return holders
 
+    def take_accounts(self, account_ids: list[int]) -> None:
+        """Become the owner of `account_ids`, which are new or those of the directory from which this one was moved."""
+        for account_id in account_ids:
+            self._write_block(account_id)
+
     def _record_duration(self, finished: OpenCollection) -> None:
         """An epoch in pairs is long whatever its owner's link."""
         clock = self._context.clock

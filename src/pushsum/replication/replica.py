@@ -126,7 +126,8 @@ class Replica:
         previous = self.accounts.by_id.get(block.head.account_id)
         owner_ids = {self.accounts.by_id[key].head.owner_id for key in block.absorbed}
         owner_ids |= {previous.head.owner_id} if previous else set()
-        assert owner_ids <= {self._context.state.peer_id}, "only its owner may change an account"
+        state = self._context.state
+        assert owner_ids <= {state.peer_id, state.move and state.move.former_id}, "only its owner may change an account"
         self._save_block(self.accounts.compress_block(block), data, is_own=True)
         self._context.counters["blocks_settled"] += 1
 

@@ -1,0 +1,41 @@
+"""What a directory does with its state once it has turned out to be a copy."""
+
+from dataclasses import replace
+
+from pushsum.accounts.joins import JoinId, select_members
+from pushsum.accounts.state import PossibleMove, ReplicaState
+from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, create_zero_mass
+
+# A peer is never connected to all members of a larger swarm, which `engine/moves.py` requires.
+_MAX_MOVE_MEMBER_COUNT = 32
+
+
+def replace_peer_id(state: ReplicaState, peer_id: int, *, drops_remainder: bool, move_account_id: int) -> None:
+    """See `records.PeerIdReplaced`."""
+    old_id, was_forked = state.peer_id, state.is_forked
+    state.move = _describe_move(state, move_account_id) if move_account_id else None
+    slots = {move_account_id if state.move else UNKNOWN_ACCOUNT_ID: 1}
+    state.peer_id, state.is_forked, state.is_join_shared = peer_id, False, True
+    if not state.has_joined:
+        state.join_id = JoinId(peer_id)
+    for index, log in enumerate(state.logs):
+        doubted = log.add_slots(log.list_entry_ids(), slots)
+        if drops_remainder and log.unsealed_indexes is None:
+            doubted = replace(doubted.replace_unsealed_mass(create_zero_mass()), join_remainder=create_zero_mass())
+        own_ids = [each.entry_id for each in log.entries if each.has_update and each.entry_id.author_id == old_id]
+        copied_id = own_ids[-1] if own_ids and not was_forked else log.copied_id
+        next_label = int(log.unsealed_indexes is not None)
+        state.logs[index] = replace(doubted, sealed_label=0, next_label=next_label, gap_start=None, copied_id=copied_id)
+        state.logs[index] = state.logs[index].clear_copy_doubts(state.accounts[index].final_header.manifest)
+        state.step_logs[index] = replace(state.step_logs[index], issued_label=0, remainder=create_zero_mass())
+
+
+def _describe_move(state: ReplicaState, account_id: int) -> PossibleMove | None:
+    """Return None if there is nothing to take over from the original, or no way to confirm a move."""
+    heights = tuple({key: each.heights[key] for key in each.list_owned_ids(state.peer_id)} for each in state.accounts)
+    has_work = any(heights) or any(log.entries for log in state.logs)
+    if not (has_work and 1 < state.join_totals.member_count <= _MAX_MOVE_MEMBER_COUNT):
+        return None
+    members = select_members(state.joins).items()
+    witness_ids = tuple(join.peer_id or key for key, join in members if key != state.join_id)
+    return PossibleMove(state.peer_id, account_id, heights, witness_ids)
