@@ -1,0 +1,23 @@
+# H366: updates never became final after a directory was moved by copying (fixed while all members can meet)
+
+**Found by.** An independent tester (a language model), on real processes.
+
+**Symptom.** A stopped owner was copied to another file system, and its original deleted. Its own pending update, and one that a phone had sent to its account, were not final after 400 rounds.
+
+**Cause.** A copy cannot see that its original is gone. So it abandoned its accounts and doubted its entries for good.
+
+**Fix.** The copy of a cleanly stopped directory remembers the original's accounts, and its entries doubt an account that does not exist yet. Once it is connected to all members at once, all have its state, and
+the original's accounts are unchanged, it takes those over and opens that account (`engine/moves.py`). One member must have the peer id that the copy knew, or old backups of a whole swarm would confirm each other.
+
+**Still open.** The updates count, but are not final, while a member is absent, in a swarm too large for a peer to be connected to all, and after the move of a killed peer.
+An absent member may be running with the original, which must then go on without a quorum. The copy has the same disk and gets the same messages as after a move, so taking over would turn a delay into a fork.
+A killed original may have gone on after the copy and have blocks that nobody has fetched, as `test_updates_that_were_retried_beside_a_clone_of_their_owner_count_once_on_its_return` shows.
+
+| Rejected | Reason |
+|---|---|
+| Most of the weight, or a deadline | The original's side passes its own deadline, so a clone could lose final updates, which it could not before. |
+| Meeting the members one after another | One that was met early can join the original's side later. A claim that the original obeys would close that, but two copies would then need to exclude each other too. This could lift the limit on size. |
+
+**Test.** `tests/protocol/test_moved_directories.py`. The case of an absent member is expected to fail.
+
+**Cost.** An original that runs on with only peers that no member knows, or a partition in the very round of the takeover, can now fork the account, as a snapshot can. The first is no different from a move for the copy.
