@@ -98,6 +98,8 @@ def create_manifest(entry_index):
 
 
 class AccountModel:
+    fault_weights = FAULT_WEIGHTS
+
     def __init__(self, seed, mutant=None):
         self.rng, self.mutant = random.Random(seed), mutant
         self.loss_rate = self.rng.choice((0.0, 0.05, 0.15))
@@ -280,7 +282,7 @@ class AccountModel:
             self.peers[self.peers.index(peer)] = Peer(Disk(self.create_id()), peer.side)
 
     def inject_fault(self):
-        (fault,) = self.rng.choices(list(FAULT_WEIGHTS), list(FAULT_WEIGHTS.values()))
+        (fault,) = self.rng.choices(list(self.fault_weights), list(self.fault_weights.values()))
         owners = [each for each in self.peers if each.open_id]
         peer = self.rng.choice(owners if owners and fault != "start" and self.rng.random() < 0.4 else self.peers)
         if fault == "start":
