@@ -2,7 +2,7 @@
 
 The product does not have this rule; see journal/fork-rescue.md. At each start, a disk keeps *fork points*: the final
 sums of its accounts, and its pending entries. Accounts that overlap are never both counted. The smaller one stays as a
-*rival*, which is replicated until some disk has fork points that add up to the overlap. That disk adds both, less those.
+*rival*, which is replicated until some disk has fork points that add up to the overlap. It adds both, less those.
 
 `python -m tests.model.fork_model SEED_COUNT` prints how many seeds lose an entry, by the starts whose points are kept.
 """
@@ -15,7 +15,14 @@ import numpy as np
 from pushsum.accounts.account import Account, AccountSet, Head
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Sum, SumHeader, add_masses
-from tests.model.account_model import FAULT_WEIGHTS, MAX_ENTRY_COUNT, AccountModel, ModelViolationError, Peer, create_manifest
+from tests.model.account_model import (
+    FAULT_WEIGHTS,
+    MAX_ENTRY_COUNT,
+    AccountModel,
+    ModelViolationError,
+    Peer,
+    create_manifest,
+)
 
 
 def contains(manifest, other):
@@ -85,7 +92,9 @@ class ForkModel(AccountModel):
     def receive_account(self, disk, account):
         manifest, by_id = account.final.manifest, disk.accounts.by_id
         related = [
-            each for each in by_id.values() if list_ids(each) & list_ids(account) or each.final.manifest.overlaps(manifest)
+            each
+            for each in by_id.values()
+            if list_ids(each) & list_ids(account) or each.final.manifest.overlaps(manifest)
         ]
         known = Manifest()
         for each in related:
