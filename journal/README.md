@@ -16,6 +16,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Both cores compared](cores-compared.md) | What is better and what is worse than in 0.4, on real processes? |
 | | [Witnesses](witnesses.md) | When may a restarted owner use its accounts, if most peers sleep? |
 | | [Label gaps](label-gaps.md) | How do two copies of a disk keep their updates apart without a clock? |
+| | [The divisor of steps](divisor.md) | What is a block divided by, when trainers finish at different times, stop, or vanish? |
 | | [The open bugs of 0.4](open-bugs-after-labelled-shares.md) | Which test closes each, or why does it remain? |
 | | [Steps as branches](steps-as-branches.md) | How do training steps count, and two sides of a partition merge? |
 | | [Immutable steps](immutable-steps.md) | How do pending steps share an upload, and who decides whether one counts? |

@@ -28,3 +28,7 @@ announced a far lower `step_weight`. See `test_step_weights_that_grow_together_w
 But where one of two phones had really raised its weight to 3, the model then reached 6 instead of 8 (`test_the_next_update_is_weighted_by_the_new_amount_of_data`).
 Both cases look the same when the first block is written, and a later block cannot take its excess back. By the formula, `n` first steps in separate blocks count at most 1.6 times
 their mean for `n = 3`, and 2.4 times for a large `n`, once. Passing the right `weight` avoids it.
+
+**Replaced.** The threshold of 8 is gone. A step that is saved after a block from its base [counts with at most the weight that was reserved for it](../divisor.md), so the sum is at most the mean at any growth.
+The two cases above differ after all: an application announces a weight that it has really raised, and a job no longer announces its count just before it saves. First steps that exceed their announcements therefore scale
+the other first announcements, at any factor. See the tests with this id in `tests/protocol/test_announcements.py`. The cost is that a rise of the weight can apply one step later.

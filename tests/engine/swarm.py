@@ -18,6 +18,7 @@ from pushsum.engine.engine import Engine
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connections
 from pushsum.overlay.effects import Effects
+from pushsum.progress.activity import Activity
 from pushsum.serialization import Serializer
 from pushsum.settings import SwarmSettings
 from pushsum.tensors.schema import TensorSchema
@@ -71,7 +72,7 @@ class Node:
             incarnation=incarnation,
             wall_time=swarm.now,
             is_copy=is_copy,
-            has_budget=self.address in swarm.budgeted_addresses,
+            activity=Activity(self.address in swarm.budgeted_addresses),
         )
         if not self.state.has_joined:
             self.engine.save_join(self.create_marker())

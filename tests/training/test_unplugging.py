@@ -135,7 +135,7 @@ def test_the_divisor_counts_a_new_amount_of_data_before_its_first_step(monkeypat
 
 @pytest.mark.parametrize("uses_client", [False, True])
 def test_a_new_amount_of_data_reaches_the_divisor_of_a_real_partner(tmp_path, join_phone, uses_client):
-    """The announcement lasts for half of `staleness_limit_rounds`, so it cannot expire during this test."""
+    """The announcement lasts for `staleness_limit_rounds`, so it cannot expire during this test."""
     with contextlib.ExitStack() as stack:
         if uses_client:
             cluster = stack.enter_context(

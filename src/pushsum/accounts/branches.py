@@ -27,10 +27,12 @@ from typing import Annotated
 import numpy as np
 
 from pushsum.accounts.author_divisors import MAX_DIVISOR, MIN_DIVISOR, AuthorDivisors, merge_divisors
+from pushsum.accounts.cohorts import Cohort, Cohorts, unite_cohorts
 from pushsum.accounts.increments import decode_increments, encode_increments
 from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.origins import BranchOrigin, are_compatible, find_first_step, is_first_kept, subtract_labels
 from pushsum.accounts.parts import Part, decode_parts
+from pushsum.accounts.recent_authors import RecentAuthors
 from pushsum.accounts.sums import Height, Heights, Identifier, WeightUnits
 from pushsum.accounts.value_grid import ValueGrid, round_values
 from pushsum.base.arrays import Array, Float64Array
@@ -79,6 +81,8 @@ class StepBlock:
     projection: Projection | None = None
     # Further rows of `manifest`, relative to the merged manifest of the parents.
     increments: bytes = b""
+    # None if it has no steps, or is of disk format 3.
+    cohort: Cohort | None = None
 
     def compress_manifest(self, parent: Manifest) -> "StepBlock":
         rest, increments = encode_increments(self.manifest, parent)
@@ -103,6 +107,8 @@ class BranchHeader:
     # The labels of `manifest` that were trained from an incompatible origin, and do not count.
     discarded: Manifest = field(default_factory=Manifest)
     author_divisors: AuthorDivisors = field(default_factory=AuthorDivisors)
+    cohorts: Cohorts = ()
+    authors: RecentAuthors = field(default_factory=RecentAuthors)
 
     @property
     def step_count(self) -> int:
@@ -161,6 +167,14 @@ class Progress:
         return self.merged.header.origin if self.merged else None
 
     @property
+    def cohorts(self) -> Cohorts:
+        return self.merged.header.cohorts if self.merged else ()
+
+    @cached_property
+    def step_count(self) -> int:
+        return self.merged.header.step_count if self.merged else 0
+
+    @property
     def origin_digest(self) -> int:
         """The `UploadKind.model_digest` of steps on this replica's model."""
         return self.origin.digest if self.origin else 0
@@ -214,7 +228,7 @@ class Progress:
             raise ProtocolError(f"{name} adds steps that its parents already have")
         if not block.manifest and (len(mass) or block.weight_units):
             raise ProtocolError(f"{name} has mass or weight, but an empty manifest")
-        step_count = total.step_count + len(block.manifest.list_author_ids())
+        step_count = total.step_count + len(author_ids := block.manifest.list_author_ids())
         block_count = total.step_block_count + bool(block.manifest)
         totals = parent.header.totals | {
             head.chain_id: ChainTotal(head.height, total.weight_units + block.weight_units, step_count, block_count)
@@ -232,7 +246,10 @@ class Progress:
         manifest = _add_steps(parent.header.manifest, block.manifest)
         header = BranchHeader(head, totals, manifest, divisor, statistics, origin, parent.header.discarded)
         divisors = parent.header.author_divisors.add_block(parent.header.manifest, block.manifest, manifest, divisor)
-        header, values = replace(header, author_divisors=divisors), parent.values
+        cohorts, authors = parent.header.cohorts, parent.header.authors
+        if block.cohort is not None:
+            cohorts, authors = unite_cohorts((*cohorts, block.cohort)), authors.add_block(author_ids)
+        header, values = replace(header, author_divisors=divisors, cohorts=cohorts, authors=authors), parent.values
         if len(mass):
             values = _add_mass(values, mass, block.divisor)
             round_values(values, block.grids, head.chain_id, head.height)
@@ -352,7 +369,9 @@ def _average_branches(first: Branch, second: Branch, fraction: float) -> Branch:
     origins = [each.origin for each in headers if each.origin is not None]
     origin = min(origins, key=lambda each: (each.first_step, each.digest)) if len(origins) == len(headers) else None
     manifest = first.header.manifest | second.header.manifest
+    cohorts = unite_cohorts(first.header.cohorts + second.header.cohorts)
     header = replace(heavier, totals=totals, manifest=manifest, origin=origin, discarded=discarded)
+    header = replace(header, cohorts=cohorts, authors=first.header.authors.merge(second.header.authors))
     return Branch(header, _round_like(values, first.values))
 
 

@@ -13,6 +13,7 @@ import numpy as np
 
 from pushsum.accounts.author_divisors import AuthorDivisors
 from pushsum.accounts.author_log import IndexRange, Label, unite_ranges
+from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part, find_author_parts
 from pushsum.accounts.sums import Heights, compact_mass, create_zero_mass, decode_mass
@@ -62,6 +63,8 @@ class StepEntry:
     upload_stop: Label = field(default=0, compare=False)
     # Only disk format 3 has used it.
     prefix_stop: Label = 0
+    # None if it was saved in disk format 3.
+    base: StepBase | None = None
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""

@@ -42,6 +42,7 @@ from pushsum.metrics.state import MetricsState
 from pushsum.metrics.stop import STOP_TIMEOUT_S
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.overlay import Overlay, OverlayConfig
+from pushsum.progress.activity import Activity
 from pushsum.settings import SwarmSettings
 from pushsum.upgrade.upgrade import Upgrade
 from pushsum.wire.messages import PeerDeparture
@@ -54,7 +55,6 @@ _logger = logging.getLogger(__name__)
 
 @dataclass(slots=True)
 class _BudgetState:
-    has_budget: bool
     throttle: Throttle = Throttle.NONE
     # From the start of a dormant period until a new engine replaces the one that ran before it.
     is_engine_stopped: bool = False
@@ -78,7 +78,8 @@ class ShareNode:
         self.rng = rng
         self.counters: Counter[str] = Counter()
         self.run_state = RunState.ACTIVE if self.state.pending_join is None else RunState.JOINING
-        self._budget = _BudgetState(has_budget)
+        self._budget = _BudgetState()
+        self._activity = Activity(has_budget)
         self._saved_versions: list[dict[int, int]] = []
         self.peers = KnownPeers(writer)
         self.overlay = Overlay(self.peers, config, settings_version, clock, writer.effects, self.counters, rng)
@@ -245,7 +246,7 @@ class ShareNode:
             # Before its first start, a directory cannot tell whether it is a copy.
             is_copy=is_copy or self.state.identity is None,
             may_be_moved=self.state.identity is not None and self.state.identity.is_stopped,
-            has_budget=self._budget.has_budget,
+            activity=self._activity,
             metrics=self.metrics,
             is_name_revoked=self.documents.is_name_revoked,
         )

@@ -260,10 +260,12 @@ class ShareCore:
             raise
         update_index, scale = receipts.count + 1, 1.0
         if as_step:
-            scale = node.engine.steps.save_step(
-                delta, update_index, step_weight, compress=compress and not node.engine.is_alone
+            steps, compress = node.engine.steps, compress and not node.engine.is_alone
+            saved_weight = steps.limit_weight(step_weight, base_round_index)
+            scale = steps.save_step(
+                delta, update_index, step_weight, compress=compress, base_round_index=base_round_index
             )
-            node.writer.write_record(StepPending(update_id, step_weight, node.engine.steps.last_label))
+            node.writer.write_record(StepPending(update_id, saved_weight, steps.last_label))
         else:
             node.engine.save_update(delta, update_index)
         receipt = Receipt(update_id, update_index, self._clock.round_index, scale, digest, self.state.generation_number)
@@ -276,7 +278,7 @@ class ShareCore:
 
     def announce_step_weight(self, step_weight: float, now: float) -> None:
         self.node.limits.check_contribution("step_weight", step_weight)
-        self._set_time(now).engine.steps.announce_training(step_weight)
+        self._set_time(now).engine.steps.announce_training(step_weight, self.node.limits.max_weight)
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         receipt = update_checks.get_receipt(self.state.receipts, update_id)

@@ -65,7 +65,7 @@ from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.catch_up import CatchUpRequest
 from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.handover import OwnershipRequest, RemainderCopy, SuccessorRequest
-from pushsum.wire.messages.offers import Offerer, OfferList
+from pushsum.wire.messages.offers import Offerer, OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
 from pushsum.wire.messages.reports import JoinList, JoinsRequest, NeighborReport, Profile, Renewal
 from pushsum.wire.messages.shares import CallBody, ShareMessage
@@ -92,7 +92,7 @@ class Engine:
         wall_time: float,
         is_copy: bool,
         may_be_moved: bool = False,
-        has_budget: bool = False,
+        activity: Activity,
         metrics: MetricsState | None = None,
         is_name_revoked: Callable[[str], bool] = lambda _: False,
     ) -> None:
@@ -127,7 +127,8 @@ class Engine:
         epochs = Epochs(context) if settings.mixing == "pairs" else None
         self._isolation = Isolation(context, neighbors)
         self._tasks = Tasks(context, epochs)
-        self._activity = Activity(has_budget)
+        self._activity = activity
+        activity.follow_generation(state)
         get_keys, link = cache(MaskKeys), Link(clock, lambda: self.is_slow)
         self._stripes = [
             StripeInstance(context, neighbors, link, self._tasks, get_keys, self._activity, each.index)
@@ -140,7 +141,9 @@ class Engine:
         self._reporter = Reporter(context, neighbors, trackers, replicas)
         self._mixer: Mixer | None = None
         if epochs is not None:
-            self._mixer = Mixer(context, neighbors, list_contacts, epochs, self._stripes, has_budget=has_budget)
+            self._mixer = Mixer(
+                context, neighbors, list_contacts, epochs, self._stripes, has_budget=activity.has_budget
+            )
         metrics = metrics or MetricsState(clock, connections, rng, settings.metrics_window_s, counters)
         self.metrics = MetricsExchange(context, metrics, neighbors, trackers[0], get_keys, list_contacts)
         self._offers = OfferRouter(context, self._stripes, self.metrics.collector)
@@ -458,14 +461,14 @@ class Engine:
         for proxied in self._mixer.advance(is_slow=self.is_slow) if self._mixer is not None else ():
             self._offers.route_offer(proxied, 0)
         offerer = Offerer(self._context.contact, situation.capability, self._offers.position, self._pace.is_slow)
-        is_training = self._context.clock.now < self._activity.until
+        announced = self._activity.get_next_weight(self._context.clock.now), self._activity.is_explicit
         for stripe, poll_filter in zip(self._stripes, self._offer_filters, strict=True):
             self._advance_ownership(stripe, situation)
             # Beside the saved state, this is all that an author's offer depends on.
             replica = stripe.replica
             replica_inputs = replica.synced_at, replica.is_catching_up, replica.is_release_pending
             mixed_at = self._context.clock.mixed_at if stripe.step_author.log.entries else None
-            inputs = offerer, is_training, stripe.tracker.route, replica_inputs, mixed_at
+            inputs = offerer, announced, stripe.tracker.route, replica_inputs, mixed_at
             poll_filter.poll_if_changed((self._record_count, inputs), self._route_offers, stripe, offerer, situation)
         is_ready_to_stop = self._handover.goal is not Goal.RUN and self.find_handover_blocker() is None
         for offer in self.metrics.advance(offerer, is_alone=situation.is_alone, is_ready_to_stop=is_ready_to_stop):
@@ -508,6 +511,8 @@ class Engine:
                     self._mixer.handle_request(request, body, is_slow=self.is_slow)
             case RemainderCopy():
                 self._stripes[body.stripe_index].ownership.remainders.handle_request(request, body)
+            case TrainerList():
+                self._stripes[body.stripe_index].ownership.handle_trainer_list(request, body)
             case OwnershipRequest():
                 self._handover.handle_ownership_request(request, body.stripe_index)
             case SuccessorRequest():

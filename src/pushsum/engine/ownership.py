@@ -25,14 +25,15 @@ from pushsum.base.contacts import Contact
 from pushsum.engine.own_blocks import OwnBlocks
 from pushsum.engine.remainders import RemainderKeeper
 from pushsum.progress.step_writer import StepWriter
+from pushsum.progress.trainer_table import TrainerTable
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbor, Neighbors
 from pushsum.roster.owners import OwnerTracker
-from pushsum.rpc.calls import Call
+from pushsum.rpc.calls import Call, Request
 from pushsum.wire.messages.collections import Capability, Collection
-from pushsum.wire.messages.handover import OwnershipRequest
-from pushsum.wire.messages.offers import EntryOffer
+from pushsum.wire.messages.handover import Confirmation, OwnershipRequest
+from pushsum.wire.messages.offers import EntryOffer, TrainerList
 from pushsum.wire.messages.reports import Heartbeat
 from pushsum.wire.messages.shares import CallBody
 
@@ -98,6 +99,7 @@ class Ownership:
         tracker: OwnerTracker,
         replica: Replica,
         tasks: Tasks,
+        trainers: TrainerTable,
         stripe_index: int,
     ) -> None:
         self._context = context
@@ -105,6 +107,7 @@ class Ownership:
         self._tracker = tracker
         self._replica = replica
         self._tasks = tasks
+        self._trainers = trainers
         self._stripe = context.state.stripes[stripe_index]
         self.remainders = RemainderKeeper(context, neighbors, tracker, stripe_index)
         self.own_blocks = OwnBlocks(context, neighbors, stripe_index)
@@ -153,6 +156,10 @@ class Ownership:
         has_base = replica.progress.branches or (heights is not None and not replica.accounts.find_unreached(heights))
         term.step_writer.handle_offer(offer if has_base else replace(offer, manifest=Manifest()))
 
+    def handle_trainer_list(self, request: Request[CallBody], body: TrainerList) -> None:
+        self._trainers.merge_pending(body.data, self._context.connections.timeouts.request_s)
+        request.send_reply(Confirmation())
+
     def advance(self, situation: Situation) -> list[Contact]:
         """Take every step that is possible. Return the holders that probably have the mass of a new block."""
         if self.term is not None and situation.capability > Capability.SLOW:
@@ -175,7 +182,7 @@ class Ownership:
             holders += finished.holders[1:]
             self._record_duration(finished)
         for finished, total in term.step_writer.take_finished():
-            term.step_writer.settle_sum(total, finished.collection.kind.projection)
+            term.step_writer.settle_sum(finished.collection, total)
             holders += finished.holders[1:]
             self._record_duration(finished)
         term.step_writer.merge_branches()
@@ -223,7 +230,7 @@ class Ownership:
             self.term = None
         if self.term is None and account_id is not None and not self._replica.is_catching_up:
             context, index = self._context, self._stripe.index
-            step_writer = StepWriter(context, self._tasks, self._replica, index, account_id)
+            step_writer = StepWriter(context, self._tasks, self._replica, self._trainers, index, account_id)
             self.term = Term(
                 account_id, context.clock.now, Collector(context, self._tasks, index, account_id), step_writer
             )
@@ -464,4 +471,7 @@ class Ownership:
             for account_id in self.owned_ids:
                 self._write_block(account_id, owner_id=call.contact.peer_id)
                 self._context.counters["accounts_transferred"] += 1
+            if trainers := self._trainers.encode_pending(self._replica.progress):
+                self._context.calls.start_call(call.contact, TrainerList(self._stripe.index, trainers))
+            self._trainers.clear()
             self._neighbors.add_partner(call.contact)

@@ -10,12 +10,12 @@ from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.limits import BoundedDict
-from pushsum.base.weights import to_units
+from pushsum.base.weights import to_float, to_units
 from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import StepQueueFullError
-from pushsum.progress.activity import Activity
+from pushsum.progress.activity import Activity, is_untrained, limit_step_weight
 from pushsum.progress.step_compression import MAX_COMPRESSED_RMS
 from pushsum.progress.step_staleness import drop_step
 from pushsum.roster.context import Context
@@ -24,6 +24,8 @@ from pushsum.tensors.arithmetic import compute_rms
 
 # A change of the map of joins goes to every peer, so a step weight that varies less is not recorded there.
 _MAX_STEP_WEIGHT_RATIO = 4
+# That of a trainer or a job that is given no `weight`.
+_DEFAULT_WEIGHT = 1.0
 # An upload has at least about this part of the RMS of the remainder. It matters once the steps shrink.
 _SENT_REMAINDER_RATIO = 0.25
 
@@ -79,12 +81,32 @@ class Steps:
         if (join := state.joins.get(state.join_id)) and limits.max_weight and join.step_weight > limits.max_weight:
             self._record_step_weight(limits.max_weight)
 
-    def announce_training(self, step_weight: float) -> None:
-        """Count in the divisor of other trainers' steps from now on, although this peer has yet to save one."""
+    def announce_training(self, step_weight: float, max_weight: float | None = None) -> None:
+        """Count in the divisor of other trainers' steps from now on, although this peer has yet to save one.
+
+        A `step_weight` of 0 withdraws that. Before its first step, the default weight stands for the swarm's mean.
+        """
+        state, totals = self._context.state, self._context.state.join_totals
+        if step_weight == _DEFAULT_WEIGHT and totals.trainer_count and is_untrained(state):
+            mean_weight = to_float(totals.step_weight_units) / totals.trainer_count
+            step_weight = max(step_weight, min(mean_weight, max_weight or mean_weight))
         self._activity.record_announcement(self._context, step_weight)
         self._context.clock.schedule(self._context.clock.now)
 
-    def save_step(self, delta: Array, update_index: int, step_weight: float, *, compress: bool = False) -> float:
+    def limit_weight(self, step_weight: float, base_round_index: int | None) -> float:
+        """Return the weight that `save_step` would give a step now."""
+        bases = self._activity.find_bases(self._context, step_weight, base_round_index)
+        return limit_step_weight(self._context.state, bases, step_weight)
+
+    def save_step(
+        self,
+        delta: Array,
+        update_index: int,
+        step_weight: float,
+        *,
+        compress: bool = False,
+        base_round_index: int | None = None,
+    ) -> float:
         """Save a training step, and return the scale that it would have with the divisors of the last blocks.
 
         With `compress`, a block may have it rounded, and leave rows of it to this peer's later steps.
@@ -94,24 +116,33 @@ class Steps:
                 f"the peer has {MAX_PENDING_STEP_COUNT} unpublished steps, which is the limit; nothing was saved. "
                 "Retry once Status.mixed_update_index has grown, or add this delta to the next step"
             )
+        bases = self._activity.find_bases(self._context, step_weight, base_round_index)
+        next_weight, step_weight = step_weight, self.limit_weight(step_weight, base_round_index)
         context, state, weight_units = self._context, self._context.state, to_units(step_weight)
         bounds = state.schema.bounds
         rms = compute_rms(delta, bounds) * step_weight
         peaks = Segments(bounds).compute_peaks(delta).astype(np.float64) * step_weight
         upload_rms = self._predict_upload_rms(rms) if compress else ()
-        for stripe in self._stripes:
+        for stripe, base in zip(self._stripes, bases, strict=True):
             mass, tensors = (
                 np.multiply(stripe.layout.select(delta), step_weight, dtype=np.float64),
                 stripe.layout.tensor_range,
             )
             stripe.step_author.save_step(
-                mass, rms[tensors], peaks[tensors], weight_units, update_index, self._min_label, upload_rms[tensors]
+                mass,
+                rms[tensors],
+                peaks[tensors],
+                weight_units,
+                update_index,
+                self._min_label,
+                upload_rms[tensors],
+                base,
             )
-        self._activity.record_step(context, step_weight)
+        self._activity.record_step(context, next_weight)
         self._saved_times.put(update_index, context.clock.now)
         join = state.joins[state.join_id]
-        if not step_weight / _MAX_STEP_WEIGHT_RATIO <= join.step_weight <= step_weight * _MAX_STEP_WEIGHT_RATIO:
-            self._record_step_weight(step_weight)
+        if not next_weight / _MAX_STEP_WEIGHT_RATIO <= join.step_weight <= next_weight * _MAX_STEP_WEIGHT_RATIO:
+            self._record_step_weight(next_weight)
         context.clock.schedule(context.clock.now)
         return self._compute_scale(step_weight, self._predict_factors(step_weight))
 

@@ -12,6 +12,7 @@ from pushsum.codec.masking import MaskKeys
 from pushsum.engine.ownership import Ownership
 from pushsum.progress.activity import Activity
 from pushsum.progress.step_author import StepAuthor
+from pushsum.progress.trainer_table import TrainerTable
 from pushsum.replication.link import Link
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
@@ -39,7 +40,8 @@ class StripeInstance:
         self.step_author = StepAuthor(context, self.tracker, self.replica, activity, stripe_index)
         sources = dict.fromkeys((Lane.MODEL, Lane.SHARED_MODEL, Lane.UPDATE), self.author.prepare_upload)
         self.uploader = Uploader(context, get_keys, {**sources, Lane.STEP: self.step_author.prepare_upload})
-        self.ownership = Ownership(context, neighbors, self.tracker, self.replica, tasks, stripe_index)
+        trainers = activity.tables.setdefault(stripe_index, TrainerTable(context.clock))
+        self.ownership = Ownership(context, neighbors, self.tracker, self.replica, tasks, trainers, stripe_index)
 
     def take_step_offer(self, offerer: Offerer) -> EntryOffer | None:
         """Return the offer of steps to send now, if any. It names the model that an owner needs to add them."""

@@ -64,7 +64,11 @@ class PeerInterface(Protocol):
         """
 
     def announce_step_weight(self, step_weight: float) -> None:
-        """Tell the swarm that this peer is training, so that steps saved before its next one count `step_weight`."""
+        """Tell the swarm that this peer is training, so that steps saved before its next one count `step_weight`.
+
+        Call it when you have read the estimate from which you train. It lasts until the step is saved, for at most
+        `staleness_limit_rounds`. A `step_weight` of 0 withdraws it, as `suspend` and `leave` do.
+        """
 
     def get_receipt(self, update_id: str) -> Receipt | None:
         """Return the receipt of `update_id` with its present `scale` and `is_final`, or None if it was never saved."""

@@ -9,6 +9,7 @@ import enum
 import re
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from numbers import Real
 from typing import Any, Generic, TypeVar
 
 from pushsum.errors import InvalidInputError
@@ -103,7 +104,10 @@ def _convert_update(arguments: Arguments) -> Arguments:
 
 
 def _convert_step_weight(arguments: Arguments) -> Arguments:
-    check_step_weight(arguments["step_weight"])
+    if isinstance(step_weight := arguments["step_weight"], bool) or not (
+        isinstance(step_weight, Real) and step_weight == 0
+    ):
+        check_step_weight(step_weight)
     return {"step_weight": float(arguments["step_weight"])}
 
 

@@ -1,67 +1,195 @@
-"""Whether this peer is training, and the offers that announce it to each stripe's owner at each heartbeat."""
+"""Whether this peer is training and from which base, and the offers that announce it to each stripe's owner."""
 
 import math
-from dataclasses import dataclass
+from collections.abc import Sequence
+from dataclasses import dataclass, field, replace
 
+from pushsum.accounts.cohorts import StepBase, find_first_cohort
 from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.sums import Lane, SumHeader
 from pushsum.base.weights import to_float
+from pushsum.progress.trainer_table import TrainerTable
 from pushsum.roster.context import Context
 from pushsum.wire.messages.collections import UploadKind
-from pushsum.wire.messages.offers import EntryOffer, Offerer
+from pushsum.wire.messages.offers import Announcement, EntryOffer, Offerer
 from pushsum.wire.messages.reports import Heartbeat
 
-# A peer counts as training for this long after a step, plus twice the time that the step took.
+# Without a new announcement, a peer counts as training for this long after a step, plus twice the time of that step.
 _MIN_ACTIVE_ROUNDS = 2
+_MAX_START_COUNT = 64
+# The next announcement is due after this many times the duration of the last step, so a steady trainer sends none.
+_RENEWAL_DURATION_RATIO = 1.5
+# The longest time between two announcements, as a fraction of K.
+_MAX_RENEWAL_FRACTION = 1 / 4
+
+
+@dataclass(frozen=True, slots=True)
+class _Start:
+    """An announcement since the last step. The next step has begun with one of them."""
+
+    # That of the estimate.
+    round_index: int
+    # `Progress.step_count` of each stripe.
+    step_counts: tuple[int, ...]
+    weight: float
 
 
 @dataclass(slots=True)
 class Activity:
-    """Whether this peer is training now. All stripes share it."""
+    """This peer's training, and that of others which it counts as an owner. It outlasts a change of settings."""
 
     has_budget: bool
+    # That of the next step, which is expected up to the time `until`.
     step_weight: float = 0.0
-    step_started_at: float | None = None
     until: float = -math.inf
+    step_started_at: float | None = None
+    step_duration_s: float | None = None
+    # Whether the application has announced that step or the last one, and so probably announces each.
+    is_explicit: bool = False
     # The update index of the last step of which any stripe was exposed.
     exposed_index: int = 0
+    generation_number: int = 0
+    starts: list[_Start] = field(default_factory=list)
+    # By stripe index.
+    tables: dict[int, TrainerTable] = field(default_factory=dict)
+
+    def follow_generation(self, state: ReplicaState) -> None:
+        """Make the announced step one from the model of `state`, if that is of a new generation."""
+        if self.generation_number != state.generation_number:
+            self.generation_number, self.tables = state.generation_number, {}
+            self.starts = [replace(each, step_counts=(0,) * len(state.stripes)) for each in self.starts[-1:]]
+
+    def get_next_weight(self, now: float) -> float:
+        return self.step_weight if now < self.until else 0.0
 
     def record_announcement(self, context: Context, step_weight: float) -> None:
-        clock = context.clock
+        """A `step_weight` of 0 withdraws the announcement."""
+        clock, step_counts = context.clock, tuple(each.step_count for each in context.state.progress)
         if clock.now >= self.until:
-            self.step_started_at, self.until = clock.now, clock.now + clock.staleness_limit_s / 2
-        self.step_weight = step_weight
+            self.step_started_at, self.step_duration_s, self.starts = clock.now, None, []
+        self.step_weight, self.is_explicit = step_weight, True
+        self.until = clock.now + clock.staleness_limit_s if step_weight else -math.inf
+        if self.starts and self.starts[-1].step_counts == step_counts:
+            self.starts[-1] = replace(self.starts[-1], weight=step_weight)
+        else:
+            round_index = clock.to_round_index(clock.mixed_at or 0.0)
+            self.starts = [*self.starts[: _MAX_START_COUNT - 1], _Start(round_index, step_counts, step_weight)]
+        if not step_weight:
+            self.starts = []
+
+    def find_bases(self, context: Context, step_weight: float, base_round_index: int | None) -> list[StepBase]:
+        """Return for each stripe the base of a step that is saved now, from the estimate of `base_round_index`."""
+        if not self.starts or context.clock.now >= self.until:
+            return [StepBase(each.step_count, step_weight) for each in context.state.progress]
+        earlier = [
+            each for each in self.starts if base_round_index is not None and each.round_index <= base_round_index
+        ]
+        start = max(earlier, key=lambda each: each.round_index, default=self.starts[0])
+        return [StepBase(each, start.weight, is_untrained(context.state)) for each in start.step_counts]
 
     def record_step(self, context: Context, step_weight: float) -> None:
         clock = context.clock
         duration_s = 0.0 if self.step_started_at is None else clock.now - self.step_started_at
+        self.is_explicit = bool(self.starts) and clock.now < self.until
+        self.step_duration_s, self.starts = duration_s, []
         self.step_weight, self.step_started_at = step_weight, clock.now
         self.until = clock.now + min(clock.staleness_limit_s, _MIN_ACTIVE_ROUNDS * clock.period_s + 2 * duration_s)
 
 
+def is_untrained(state: ReplicaState) -> bool:
+    return (join := state.joins.get(state.join_id)) is None or not join.step_weight
+
+
+def limit_step_weight(state: ReplicaState, bases: Sequence[StepBase], step_weight: float) -> float:
+    """Return `step_weight`, or less if a block has already given the rest of the mean to other steps."""
+    for progress, base in zip(state.progress, bases, strict=True):
+        if cohort := find_first_cohort(progress.cohorts, base.step_count):
+            step_weight = min(
+                step_weight, cohort.compute_reserved_weight(base.announced_weight, is_first=base.is_first)
+            )
+    return step_weight
+
+
 class Announcer:
-    """Decides when this peer tells the owner of one stripe that it is training, and with which weight."""
+    """Decides when this peer tells the owner of one stripe about its steps.
+
+    Saved steps are offered at each heartbeat. Without one, an announcement goes to each new owner, and after a change.
+    It is repeated at growing intervals, since it may have been lost, and so that an owner notices a vanished trainer.
+    """
 
     def __init__(self, context: Context, activity: Activity, stripe_index: int) -> None:
         self._context = context
         self._activity = activity
         self._stripe_index = stripe_index
-        # The heartbeat of the last offer, and its manifest and origin digest.
-        self._offered: tuple[Heartbeat, tuple[Manifest, int]] | None = None
+        # The last offer, unless it was a withdrawal, and its heartbeat.
+        self._offered: tuple[EntryOffer, Heartbeat] | None = None
+        self._renew_at = -math.inf
+        # The heartbeat of the last withdrawal, until that has been repeated.
+        self._withdrawn: Heartbeat | None = None
 
     def take_offer(
-        self, offerer: Offerer, heartbeat: Heartbeat, header: SumHeader | None, kind: UploadKind
+        self, offerer: Offerer, heartbeat: Heartbeat, entries: Sequence[StepEntry], header: SumHeader, kind: UploadKind
     ) -> EntryOffer | None:
-        """Return the offer to send now, if any. `header` is that of the next upload, or None if there is none."""
-        if header is None and (self._context.clock.now >= self._activity.until or offerer.is_stopping):
-            if self._offered is None:
-                return None
-            self._offered = None
-            return offerer.create_offer(self._stripe_index, Manifest(), UploadKind(Lane.STEP), has_update=False)
-        manifest = Manifest() if header is None else header.manifest
-        content = manifest, kind.model_digest
-        if self._offered and self._offered[0] is heartbeat and (header is None or self._offered[1] == content):
+        """Return the offer to send now, if any. `entries` and `header` are those of the next upload."""
+        context, activity, index = self._context, self._activity, self._stripe_index
+        next_weight = 0.0 if offerer.is_stopping else activity.get_next_weight(context.clock.now)
+        if not (entries or next_weight):
+            return self._take_withdrawal(offerer, heartbeat)
+        is_explicit = bool(next_weight) and activity.is_explicit
+        if not self._is_due(heartbeat, header.manifest, kind, next_weight, is_explicit=is_explicit):
             return None
-        self._offered = heartbeat, content
-        step_weight = self._activity.step_weight if header is None else to_float(header.weight_units)
-        return offerer.create_offer(self._stripe_index, manifest, kind, has_update=True, step_weight=step_weight)
+        step_weight, renewal_rounds = to_float(header.weight_units), self._compute_renewal_rounds(bool(entries))
+        base = self._combine_bases(entries, step_weight) if entries else None
+        announcement = Announcement(next_weight, is_explicit, is_untrained(context.state), renewal_rounds, base)
+        offer = offerer.create_offer(index, header.manifest, kind, has_update=True, step_weight=step_weight)
+        offer = replace(offer, announcement=announcement)
+        self._offered, self._renew_at = (offer, heartbeat), context.clock.now + renewal_rounds * context.clock.period_s
+        context.clock.schedule(self._renew_at)
+        return offer
+
+    def _take_withdrawal(self, offerer: Offerer, heartbeat: Heartbeat) -> EntryOffer | None:
+        """It is repeated once for the next owner, since one that arrives during a transfer is lost."""
+        if self._offered is not None:
+            self._offered, self._withdrawn = None, heartbeat
+        elif self._withdrawn is not None and _has_other_owner(self._withdrawn, heartbeat):
+            self._withdrawn = None
+        else:
+            return None
+        offer = offerer.create_offer(self._stripe_index, Manifest(), UploadKind(Lane.STEP), has_update=False)
+        return replace(offer, announcement=Announcement())
+
+    def _is_due(
+        self, heartbeat: Heartbeat, manifest: Manifest, kind: UploadKind, next_weight: float, *, is_explicit: bool
+    ) -> bool:
+        if self._offered is None:
+            return True
+        offer, previous = self._offered
+        sent = offer.announcement or Announcement()
+        if (sent.next_weight, sent.is_explicit) != (next_weight, is_explicit):
+            return True
+        if manifest:
+            return previous is not heartbeat or (offer.manifest, offer.kind.model_digest) != (
+                manifest,
+                kind.model_digest,
+            )
+        is_outdated = _has_other_owner(previous, heartbeat) or offer.step_weight > next_weight
+        return is_outdated or self._context.clock.is_due(self._renew_at)
+
+    def _compute_renewal_rounds(self, has_step: bool) -> int:
+        activity, clock = self._activity, self._context.clock
+        age_s = 0.0 if activity.step_started_at is None else clock.now - activity.step_started_at
+        interval_s = max(age_s, _RENEWAL_DURATION_RATIO * (activity.step_duration_s or 0.0))
+        max_rounds = _MAX_RENEWAL_FRACTION * self._context.settings.staleness_limit_rounds
+        return max(_MIN_ACTIVE_ROUNDS if has_step else 1, math.ceil(min(interval_s / clock.period_s, max_rounds)))
+
+    def _combine_bases(self, entries: Sequence[StepEntry], step_weight: float) -> StepBase:
+        bases = [each.base for each in entries if each.base]
+        if not bases:
+            return StepBase(self._context.state.progress[self._stripe_index].step_count, step_weight)
+        return replace(bases[0], announced_weight=max(each.announced_weight for each in bases))
+
+
+def _has_other_owner(first: Heartbeat, second: Heartbeat) -> bool:
+    return (first.account_id, first.owner.incarnation) != (second.account_id, second.owner.incarnation)

@@ -3,9 +3,6 @@
 from pushsum.accounts.joins import JoinTotals
 from pushsum.base.weights import to_float
 
-# Weights that differ by more than this factor may be in different units.
-_UNIT_RATIO = 8
-
 
 def compute_divisor(
     active_weight: float, active_count: int, joins: JoinTotals, min_cohort_count: int, new_count: int = 0
@@ -19,16 +16,3 @@ def compute_divisor(
     """
     absent_count = max(0, min(min_cohort_count, joins.trainer_count + new_count) - active_count)
     return active_weight + absent_count * to_float(joins.step_weight_units) / max(1, joins.trainer_count)
-
-
-def correct_announcement(announced_weight: float, step_weight: float, joined_weight: float, author_count: int) -> float:
-    """Return the expected weight of the first step of a trainer that has announced `announced_weight`.
-
-    The `author_count` authors of a block have joined with `joined_weight`, and have `step_weight` together. If that is
-    far more, an announcement far below their mean is probably in another unit too. Counting it as it is would let each
-    early first step move the model whole.
-    """
-    mean_weight = step_weight / author_count
-    if not (0 < joined_weight * _UNIT_RATIO < step_weight and announced_weight * _UNIT_RATIO < mean_weight):
-        return announced_weight
-    return min(announced_weight * step_weight / joined_weight, _UNIT_RATIO * mean_weight)

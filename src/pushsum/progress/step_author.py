@@ -7,6 +7,7 @@ from itertools import takewhile
 import numpy as np
 
 from pushsum.accounts.author_log import EntryId, IndexRange
+from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.grid import compute_training_steps, find_fine_segments, find_large_segments
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
@@ -106,6 +107,7 @@ class StepAuthor:
         update_index: int,
         min_label: int,
         upload_rms: tuple[float, ...],
+        base: StepBase,
     ) -> None:
         """Log `mass`. `rms` and `peaks` are those of each segment's whole tensor. `upload_rms` is `StepEntry.rms`."""
         context, index, bounds = self._context, self._stripe.index, self._stripe.bounds
@@ -132,6 +134,7 @@ class StepAuthor:
             tuple(steps.tolist()),
             tuple(peaks.tolist()),
             rms=upload_rms,
+            base=base,
         )
         context.save_record(StepSaved(index, entry))
         self._unsent_indexes = indexes
@@ -150,7 +153,7 @@ class StepAuthor:
         if not (offerer.is_stopping or context.clock.is_due(self._offer_at)):
             return None
         entries, _, header = self._select_entries(self._count_lent_entries())
-        offer = self._announcer.take_offer(offerer, route.heartbeat, header if entries else None, self._create_kind())
+        offer = self._announcer.take_offer(offerer, route.heartbeat, entries, header, self._create_kind())
         if offer is None or not offer.has_update:
             return offer
         self._is_slow = offerer.is_slow

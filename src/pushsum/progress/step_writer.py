@@ -5,23 +5,22 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from pushsum.accounts.branches import BranchHead, StepBlock
-from pushsum.accounts.joins import list_weight_units, select_untrained
+from pushsum.accounts.cohorts import Cohort, find_peak_weight
 from pushsum.accounts.step_log import MAX_REMAINDER_GAIN
-from pushsum.accounts.sums import Sum, SumHeader, encode_mass
+from pushsum.accounts.sums import Sum, encode_mass
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.plan import separate_slow_offers
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
-from pushsum.base.weights import to_float
 from pushsum.compression.projection import Projection
-from pushsum.progress.divisor import compute_divisor, correct_announcement
+from pushsum.progress.divisor import compute_divisor
 from pushsum.progress.step_compression import plan_projection, round_block
+from pushsum.progress.trainer_table import Participants, TrainerTable
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
-from pushsum.wire.messages.collections import UploadKind
+from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.offers import EntryOffer
 
-_MAX_TRAINER_COUNT = 200_000
 # Each loan delays a few steps and costs every peer a block, so the next one starts this much later at the earliest.
 _LOAN_INTERVAL_ROUNDS = 6
 # The batch stays full if this many of its members fail.
@@ -32,19 +31,26 @@ _BURST_ROUNDS = 0.1
 class StepWriter(Collector):
     """Exists while this peer owns the stripe."""
 
-    def __init__(self, context: Context, tasks: Tasks, replica: Replica, stripe_index: int, account_id: int) -> None:
+    def __init__(
+        self,
+        context: Context,
+        tasks: Tasks,
+        replica: Replica,
+        trainers: TrainerTable,
+        stripe_index: int,
+        account_id: int,
+    ) -> None:
         super().__init__(context, tasks, stripe_index, account_id)
         self._replica = replica
-        # By peer id, least recent first: the last offer of a peer that is training, and its time.
-        self._trainers: dict[int, tuple[EntryOffer, float]] = {}
+        self._trainers = trainers
+        # By the id of an open collection, the oldest base of its offers. A lender's later offers have later ones.
+        self._base_step_counts: dict[int, int] = {}
         self._lent_at = self._delayed_until = -math.inf
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
 
     def handle_offer(self, offer: EntryOffer) -> None:
         """Take `offer`, which with an empty manifest only says whether its author is training."""
-        self._trainers.pop(offer.author.peer_id, None)
-        if offer.step_weight and len(self._trainers) < _MAX_TRAINER_COUNT:
-            self._trainers[offer.author.peer_id] = offer, self._context.clock.now
+        self._trainers.record_offer(offer, self._replica.progress, self._context.connections.timeouts.request_s)
         if offer.manifest:
             previous_count = len(self._pending)
             super().handle_offer(offer)
@@ -63,7 +69,7 @@ class StepWriter(Collector):
         if self._context.clock.is_due(self._delayed_until):
             super().start_due_collections(is_alone=is_alone, is_draining=is_draining)
 
-    def settle_sum(self, total: Sum, projection: Projection | None = None) -> None:
+    def settle_sum(self, collection: Collection, total: Sum) -> None:
         if not total.manifest or total.header.weight_units <= 0:
             return
         if total.manifest.overlaps(self._replica.progress.manifest):
@@ -71,10 +77,13 @@ class StepWriter(Collector):
             return
         if not self._replica.progress.branches:
             self._replica.open_branch()
+        progress, projection = self._replica.progress, collection.kind.projection
+        base_step_count = self._base_step_counts.get(collection.collection_id, progress.step_count)
+        participants = self._trainers.count_participants(total.header, base_step_count, progress)
         # The uploads have remainders that were scaled for the divisor of `projection`.
         min_divisor = projection.divisor / MAX_REMAINDER_GAIN if projection else 0.0
-        divisor = max(self._compute_divisor(total.header), min_divisor)
-        self._write_block(self._context.incarnation, total, divisor, projection)
+        divisor = max(self._pad_cohort(participants), participants.min_divisor, min_divisor)
+        self._write_block(self._context.incarnation, total, divisor, projection, participants.cohort)
 
     def merge_branches(self) -> None:
         if len(self._replica.progress.branches) > 1 and not self._replica.is_catching_up:
@@ -95,7 +104,7 @@ class StepWriter(Collector):
                 self._delayed_until = clock.now + _BURST_ROUNDS * clock.period_s
 
     def _count_expected_authors(self) -> int:
-        return len(self._list_trainers())
+        return len(self._trainers.list_responsive())
 
     def _is_outdated(self, offer: EntryOffer) -> bool:
         progress = self._replica.progress
@@ -129,53 +138,50 @@ class StepWriter(Collector):
         has_fast_batch = self._count_fast_trainers() >= self._context.settings.min_aggregation_count
         has_lenders = has_fast_batch and 0 < len(slow_ids) < len(offers)
         levels = [each.step_levels for each in offers]
-        divisor = self._predict_divisor(offers) if self._context.settings.step_rows == "sparse" else None
+        bases = (each.announcement.base for each in offers if each.announcement)
+        base_step_count = min((each.step_count for each in bases if each), default=self._replica.progress.step_count)
+        divisor = self._predict_divisor(base_step_count) if self._context.settings.step_rows == "sparse" else None
         max_weight = max((each.step_weight for each in offers), default=0.0)
         projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, divisor)
         super()._start_collection(replace(kind, has_lenders=has_lenders, projection=projection), offers, outsiders)
+        open_ids = (each.collection.collection_id for each in self._open)
+        self._base_step_counts = {key: self._base_step_counts.get(key, base_step_count) for key in open_ids}
         if has_lenders:
             self._open[-1], self._lent_at = replace(self._open[-1], author_ids=slow_ids), self._context.clock.now
 
     def _count_fast_trainers(self) -> int:
-        return sum(not each.is_slow for each in self._list_trainers())
+        return sum(not each.is_slow for each in self._trainers.list_responsive())
 
-    def _predict_divisor(self, offers: Sequence[EntryOffer]) -> float:
-        context = self._context
-        weights = {each.author.peer_id: each.step_weight for each in (*self._list_trainers(), *offers)}
-        return compute_divisor(
-            sum(weights.values()), len(weights), context.state.join_totals, context.settings.min_cohort_count
+    def _predict_divisor(self, base_step_count: int) -> float:
+        weights = [each.weight for each in self._trainers.list_responsive()]
+        divisor = self._compute_divisor(sum(weights), len(weights))
+        return max(divisor, find_peak_weight(self._replica.progress.cohorts, base_step_count))
+
+    def _pad_cohort(self, participants: Participants) -> float:
+        state, peer_ids, min_count = self._context.state, participants.peer_ids, self._context.settings.min_cohort_count
+        joins = map(state.joins.find_by_peer_id, peer_ids if len(peer_ids) < min_count else ())
+        new_count = sum(each is not None and not each.step_weight for each in joins)
+        return self._compute_divisor(participants.weight, len(peer_ids), new_count)
+
+    def _compute_divisor(self, active_weight: float, active_count: int, new_count: int = 0) -> float:
+        context, branch = self._context, self._replica.progress.merged
+        cohort_count = int(
+            min(context.settings.min_cohort_count, branch.header.authors.max_count if branch else math.inf)
         )
-
-    def _compute_divisor(self, header: SumHeader) -> float:
-        state, author_ids = self._context.state, set(header.manifest.list_author_ids())
-        others = [each for each in self._list_trainers() if each.author.peer_id not in author_ids]
-        active_ids, block_weight = author_ids | {each.author.peer_id for each in others}, to_float(header.weight_units)
-        new_ids = active_ids.intersection(select_untrained(state.joins))
-        joined_weight = to_float(sum(units for key, units in list_weight_units(state.joins) if key in author_ids))
-        weight = block_weight + sum(
-            correct_announcement(each.step_weight, block_weight, joined_weight, len(author_ids))
-            if each.author.peer_id in new_ids and not each.manifest
-            else each.step_weight
-            for each in others
-        )
-        min_cohort_count = self._context.settings.min_cohort_count
-        return compute_divisor(weight, len(active_ids), state.join_totals, min_cohort_count, len(new_ids))
-
-    def _list_trainers(self) -> list[EntryOffer]:
-        """Return the peers that are training, without slow ones that need lenders, and so seldom publish."""
-        cutoff, min_count = self._compute_offer_cutoff(), self._context.settings.min_aggregation_count
-        self._trainers = {key: each for key, each in self._trainers.items() if each[1] > cutoff}
-        offers = [offer for offer, _ in self._trainers.values()]
-        slow_count = sum(each.is_slow for each in offers)
-        if slow_count >= min_count or len(offers) - slow_count < min_count:
-            return offers
-        return [each for each in offers if not (each.is_slow and each.kind.needs_full_batch)]
+        return compute_divisor(active_weight, active_count, context.state.join_totals, cohort_count, new_count)
 
     def _find_own_head(self) -> BranchHead | None:
         heads = (branch.header.head for branch in self._replica.progress.branches.values())
         return next((head for head in heads if head.writer_id == self._context.incarnation), None)
 
-    def _write_block(self, writer_id: int, total: Sum, divisor: float, projection: Projection | None = None) -> None:
+    def _write_block(
+        self,
+        writer_id: int,
+        total: Sum,
+        divisor: float,
+        projection: Projection | None = None,
+        cohort: Cohort | None = None,
+    ) -> None:
         context, previous = self._context, self._find_own_head()
         chain_id, height = (previous.chain_id, previous.height) if previous else (context.rng.getrandbits(63), 0)
         head, parents = BranchHead(chain_id, height + 1, writer_id), self._replica.progress.heads
@@ -184,5 +190,7 @@ class StepWriter(Collector):
             projector, values = round_block(context.state, self._stripe_index, projection, mass)
             projection, bounds, mass = projector.projection, projector.bounds, projector.expand_mass(values)
         grids = self._replica.choose_grids(mass, divisor) if projection is not None else ()
-        block = StepBlock(head, parents, total.manifest, total.header.weight_units, divisor, grids, projection)
+        block = StepBlock(
+            head, parents, total.manifest, total.header.weight_units, divisor, grids, projection, cohort=cohort
+        )
         self._replica.save_own_step_block(block, encode_mass(values, bounds))

@@ -25,7 +25,8 @@ def check_joins(sender: Connection, joins: JoinMap) -> None:
 
 def check_offer(sender: Connection, offer: EntryOffer) -> None:
     if offer.author.peer_id == sender.contact.peer_id:
-        step_units = round(offer.step_weight * UNITS_PER_WEIGHT)
+        next_weight = offer.announcement.next_weight if offer.announcement else 0.0
+        step_units = round(max(offer.step_weight, next_weight) * UNITS_PER_WEIGHT)
         check_upload(sender, offer.kind.lane, offer.manifest, step_units, has_update=offer.has_update)
 
 

@@ -3,6 +3,7 @@
 from dataclasses import dataclass, field
 from typing import Annotated
 
+from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Heights, Lane, WeightUnits
 from pushsum.base.constraints import MaxLength, Range, StripeIndex
@@ -17,8 +18,24 @@ MAX_OFFER_HOP_COUNT = 64
 
 
 @dataclass(frozen=True, slots=True)
+class Announcement:
+    """What an owner needs to count a trainer in the divisor. It replaces the trainer's previous one."""
+
+    # The weight of the step that it will save next, or 0 if there is none.
+    next_weight: Annotated[float, Range(0, MAX_JOINED_WEIGHT)] = 0.0
+    # Whether the application has announced that step. Otherwise it is only expected, after a recent one.
+    is_explicit: bool = False
+    # Whether that step is its first.
+    is_first: bool = False
+    # The trainer sends another announcement within this many rounds, unless it stops or is cut off.
+    renewal_rounds: Annotated[int, Range(0, 2**32)] = 0
+    # That of the saved steps which `EntryOffer.step_weight` weighs, if there are any.
+    base: StepBase | None = None
+
+
+@dataclass(frozen=True, slots=True)
 class EntryOffer:
-    """An author has entries that its replica does not count. With an empty manifest, it is only training."""
+    """An author has entries that its replica does not count. With an empty manifest, it only has an `announcement`."""
 
     stripe_index: StripeIndex
     author: Contact
@@ -39,6 +56,8 @@ class EntryOffer:
     may_lend: bool = False
     # From `step_compression.encode_levels`. Empty unless its steps may be compressed.
     step_levels: bytes = b""
+    # Only for the author's own steps.
+    announcement: Announcement | None = None
 
     def check_invariants(self) -> None:
         if (self.kind.lane is Lane.METRIC) != (self.metrics is not None):
@@ -65,6 +84,14 @@ class Offerer:
         return EntryOffer(
             stripe_index, author, manifest, kind, capability, position, has_update, self.is_slow, step_weight
         )
+
+
+@dataclass(frozen=True, slots=True)
+class TrainerList:
+    """A call from an owner that has passed its role to the receiver. `data` is from `TrainerTable.encode_pending`."""
+
+    stripe_index: StripeIndex
+    data: bytes
 
 
 @dataclass(frozen=True, slots=True)

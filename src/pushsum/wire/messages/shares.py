@@ -5,7 +5,7 @@ from pushsum.wire.messages.calls import CallMessage
 from pushsum.wire.messages.catch_up import CatchUpReply, CatchUpRequest
 from pushsum.wire.messages.handover import Confirmation, OwnershipRequest, RemainderCopy, SuccessorRequest
 from pushsum.wire.messages.metrics import MetricSumsRequest
-from pushsum.wire.messages.offers import OfferList
+from pushsum.wire.messages.offers import OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
 from pushsum.wire.messages.reports import JoinList, JoinsRequest, NeighborReport, Renewal
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumReply, SumRequest
@@ -30,4 +30,5 @@ CallBody = (
     | ProxyRequest
     | MetricSumsRequest
     | RemainderCopy
+    | TrainerList
 )

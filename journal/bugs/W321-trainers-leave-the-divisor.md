@@ -1,0 +1,14 @@
+# W321: trainers left the divisor while steps from their base were still to come
+
+**Found by.** Independent testers (language models), on real processes, in four forms. None needed a fault.
+
+| Trigger | The model moved by | Cause |
+|---|---|---|
+| A wake slot whose first round takes over 20 s | 1.7 to 2.9 times the mean | A second announcement did not extend the first. |
+| A step that takes much longer than the one before it | 1.5 times | The same, after the announcement that a saved step implies. |
+| 40 jobs of one round | 1.4 to 1.75 times | A finished job left the divisor, although its step had used its part of the mean. |
+| `configure` or `publish` during a step | Each step up to whole | The new engine had no announcement, and the owner no table. |
+
+**Fix.** The rule was replaced: see [the divisor of steps](../divisor.md), which also has the options that lost, the limits and the costs.
+
+**Test.** `tests/protocol/test_announcements.py` and `tests/model/test_step_model.py`.

@@ -1,0 +1,176 @@
+"""Announced steps from one base move the model by their weighted mean, whenever each finishes."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from pushsum.accounts import recent_authors
+from pushsum.wire.messages.offers import OfferList
+from tests.protocol.faults import get_value, record_messages, set_owner
+from tests.protocol.support import FixedWorkload, create_swarm, list_owners
+
+NAMES = "abcd"
+
+
+def start_swarm(min_cohort_count=1):
+    """Return a swarm whose peer "owner" only owns the stripe. The others have trained, and are idle."""
+    workload = FixedWorkload({"w": np.zeros(8)})
+    swarm = create_swarm(["owner", *NAMES], workload=workload, stripe_count=1, min_cohort_count=min_cohort_count)
+    save_steps(swarm, NAMES, value=0.0)
+    swarm.run_rounds(5)
+    if list_owners(swarm) != ["owner"]:
+        set_owner(swarm, "owner")
+    return swarm
+
+
+def announce_steps(swarm, names=NAMES, weight=1.0):
+    for name in names:
+        swarm.devices[name].call(lambda core, now: core.announce_step_weight(weight, now))
+
+
+def save_steps(swarm, names, *, value=1.0, weight=1.0):
+    for name in names:
+        swarm.submit_update(name, {"w": np.full(8, value)}, as_step=True, step_weight=weight)
+
+
+def finish_jobs(swarm, names=NAMES, weight=1.0):
+    """Publish a step of 1 of each of `names` in a block of its own, and withdraw that trainer."""
+    for name in names:
+        save_steps(swarm, [name], weight=weight)
+        announce_steps(swarm, [name], 0.0)
+        swarm.run_rounds(3)
+
+
+def test_trainers_that_stop_after_their_steps_stay_in_the_divisor_of_their_base():
+    swarm = start_swarm()
+    announce_steps(swarm)
+    finish_jobs(swarm)
+    assert get_value(swarm, "owner") == pytest.approx(1)
+    announce_steps(swarm, "a")
+    finish_jobs(swarm, "a")
+    assert get_value(swarm, "owner") == pytest.approx(2)
+
+
+@pytest.mark.parametrize("follows_step", [False, True])
+def test_an_announcement_lasts_until_it_is_stale(follows_step):
+    swarm = start_swarm()
+    save_steps(swarm, NAMES * follows_step, value=0.0)
+    swarm.run_rounds(1.9)
+    announce_steps(swarm)
+    swarm.run_rounds(25)
+    finish_jobs(swarm)
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+@pytest.mark.parametrize("event", ["none", "transfer", "settings", "generation", "failover"])
+def test_announcements_outlast_a_change_of_owner_or_settings(event):
+    swarm = start_swarm()
+    announce_steps(swarm)
+    swarm.run_rounds(1)
+    paused = [swarm.devices[name] for name in "cd" if event in ("none", "transfer", "settings")]
+    for device in paused:
+        device.pause()
+    if event == "transfer":
+        set_owner(swarm, "a")
+    elif event == "settings":
+        settings = replace(swarm.config.settings, metrics_window_s=120)
+        for name in ("owner", "a", "b"):
+            swarm.devices[name].call(lambda core, now: core.node.apply_settings(settings, 1))
+    elif event == "generation":
+        swarm.publish_generation("owner")
+    elif event == "failover":
+        swarm.devices["owner"].stop()
+    swarm.run_rounds(15)
+    finish_jobs(swarm, "ab")
+    for device in paused:
+        device.resume()
+    swarm.run_rounds(3)
+    finish_jobs(swarm, "cd")
+    assert get_value(swarm, "a") == pytest.approx(1)
+
+
+def test_a_vanished_trainer_divides_only_steps_from_a_base_that_it_may_share():
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(0.5)
+    swarm.devices["b"].stop()
+    swarm.run_rounds(6)
+    for expected in (0.5, 1.5, 2.5):
+        announce_steps(swarm, "a")
+        finish_jobs(swarm, "a")
+        assert get_value(swarm, "owner") == pytest.approx(expected)
+
+
+@pytest.mark.parametrize("weight", [1.5, 8.0, 1000.0])
+def test_steps_that_are_heavier_than_announced_count_at_most_their_mean(weight):
+    """W216."""
+    swarm = start_swarm()
+    announce_steps(swarm)
+    finish_jobs(swarm, NAMES, weight)
+    assert get_value(swarm, "owner") == pytest.approx(1)
+    receipts = [each.get_receipt(each.history.last_update.update_id) for each in map(swarm.devices.get, NAMES)]
+    assert sum(each.scale for each in receipts) / len(swarm.devices) == pytest.approx(1)
+
+
+@pytest.mark.parametrize("weight", [1.5, 8.0, 1000.0])
+def test_first_steps_that_are_all_heavier_than_announced_count_equally(weight):
+    """W216."""
+    swarm = create_swarm(NAMES, workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1)
+    announce_steps(swarm)
+    for index, name in enumerate(NAMES, start=1):
+        finish_jobs(swarm, name, weight)
+        assert get_value(swarm, "a") == pytest.approx(index / 4)
+
+
+def test_a_new_trainer_without_a_weight_is_announced_with_the_mean():
+    swarm = start_swarm()
+    save_steps(swarm, NAMES, value=0.0, weight=100.0)
+    swarm.run_rounds(20)
+    announce_steps(swarm, "a", 100.0)
+    announce_steps(swarm, ["owner"])
+    finish_jobs(swarm, "a", 100.0)
+    assert get_value(swarm, "a") == pytest.approx(0.5)
+    finish_jobs(swarm, ["owner"], 100.0)
+    assert get_value(swarm, "a") == pytest.approx(1)
+
+
+def test_a_trainer_that_makes_a_step_a_round_sends_only_the_offers_of_its_steps():
+    swarm = start_swarm()
+    for index in range(14):
+        if index == 4:
+            sent = record_messages(swarm)
+        save_steps(swarm, NAMES)
+        announce_steps(swarm)
+        swarm.run_rounds(1)
+    offers = [
+        each for *_, message in sent if isinstance(message, OfferList) for each, hops in message.offers if not hops
+    ]
+    assert len(offers) >= 10 * len(NAMES)
+    assert [each for each in offers if each.announcement and not each.manifest] == []
+
+
+def test_a_copy_of_a_trainer_is_in_the_divisor_of_its_inherited_step_once():
+    swarm = start_swarm()
+    swarm.network.set_offline("a", True)
+    save_steps(swarm, "a")
+    backup = swarm.take_backup("a")
+    swarm.destroy_disk("a")
+    swarm.add_host("copy", ["owner"])
+    swarm.restore_backup(backup, "copy")
+    swarm.devices["copy"].start()
+    swarm.run_rounds(10)
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+def test_an_uninstalled_trainer_pads_the_cohort_only_for_a_while(monkeypatch):
+    monkeypatch.setattr(recent_authors, "MAX_IDLE_BLOCK_COUNT", 5)
+    swarm, changes = start_swarm(min_cohort_count=16), []
+    for name in "cd":
+        swarm.destroy_disk(name)
+    for _ in range(7):
+        value = get_value(swarm, "a")
+        save_steps(swarm, "ab")
+        swarm.run_rounds(2)
+        changes.append(get_value(swarm, "a") - value)
+    assert changes == pytest.approx([0.5] * 5 + [1] * 2)
