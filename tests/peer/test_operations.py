@@ -78,7 +78,7 @@ def test_invalid_argument_is_named_and_changes_nothing(front_end):
         ("submit_update", UPDATE | {"checkpoint": "text"}, "checkpoint"),
         ("submit_update", UPDATE | {"generation": "0"}, "generation"),
         ("announce_step_weight", {"step_weight": None}, "step_weight"),
-        ("announce_step_weight", {"step_weight": 0}, "step_weight"),
+        ("announce_step_weight", {"step_weight": -1}, "step_weight"),
         ("get_receipt", {"update_id": None}, "update_id"),
         ("record_metric", {"name": "loss", "value": 1, "example_count": None}, "example_count"),
         ("get_fleet_metrics", {"window_count": None}, "window_count"),

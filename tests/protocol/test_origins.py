@@ -161,8 +161,9 @@ def test_a_collection_ends_when_its_owner_gets_a_model_with_another_origin():
     assert_model_becomes(swarm, 3.0)
 
 
-@pytest.mark.parametrize(("model", "expected"), [(-50.0, 3.0), (1.0, 4.0)])
+@pytest.mark.parametrize(("model", "expected"), [(-50.0, 3.0), (1.0, 3.5)])
 def test_a_step_from_before_the_first_contact_counts_only_on_the_model_of_the_swarm(model, expected):
+    """Its base is the initial model, so it has the divisor of the swarm's first steps."""
     swarm = create_old_swarm(OLD_NAMES)
     train_peers(swarm, OLD_NAMES, 2)
     swarm.run_rounds(25)

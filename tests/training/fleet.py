@@ -105,6 +105,16 @@ class Fleet:
         weights = {name: device.get_status().joined_weight for name, device in self.swarm.devices.items()}
         return sum(weights[name] * scale * delta for name, delta, scale in self.list_steps()) / sum(weights.values())
 
+    def check_receipts(self):
+        """Assert that the estimate has each step with a mean coefficient over the stripes that its receipt states."""
+        self.check_model()
+        weights = {name: device.get_status().joined_weight for name, device in self.swarm.devices.items()}
+        for name, device in self.swarm.devices.items():
+            scales = [scale for each, _, scale in self.list_steps() if each == name]
+            expected = [scale * weights[name] / sum(weights.values()) for scale in scales]
+            assert self.checker.list_coefficients(device) == pytest.approx(expected, rel=1e-3 + self.checker.tolerance)
+            assert all(expected), f"a step of {name} was dropped"
+
     def check_model(self, expected=None):
         """Assert that all running peers have each of their steps once, and serve `expected` unless it is None."""
         devices = [device for device in self.swarm.devices.values() if device.node is not None]

@@ -182,6 +182,16 @@ class StepChecker:
         """Call once `device` has returned the receipt of a new step."""
         self._acknowledged_steps[device].append(self._submitted_step)
 
+    def list_coefficients(self, device):
+        """Return the coefficient of each step that `device` has acknowledged, as a mean over the model's values."""
+        state = device.state.replica
+        branches = [self.stripes[index].merge_heads(each.heads) for index, each in enumerate(state.progress)]
+        sizes = [each.size for each in state.stripes]
+        return [
+            np.average([each.coefficients.get(step, 0) for each in branches], weights=sizes)
+            for step in self._acknowledged_steps[device]
+        ]
+
     def check_estimate(self, device):
         """Assert that the estimate of the running `device` is what the steps and the headers of its branches give."""
         # Reading an estimate runs a batch, in which an armed crash may stop the device.

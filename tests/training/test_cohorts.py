@@ -66,7 +66,8 @@ def test_min_cohort_count_of_one_lets_a_lone_trainer_take_whole_steps(create_fle
     fleet = create_fleet(min_cohort_count=1)
     take_steps_together(fleet, fleet.names, 1, 1.0)
     fleet.suspend_peers(*fleet.names[1:])
-    fleet.swarm.run_rounds(5)
+    # A withdrawal that an owner has missed while it stopped leaves an announcement until that is stale.
+    fleet.wait_until_stale()
     take_steps_together(fleet, fleet.names[:1], 5, 1.0)
     fleet.check_model(6)
 

@@ -91,9 +91,13 @@ def test_an_unpublished_step_is_added_once_to_later_training(create_fleet, delta
     newest = fleet.train_without("phone1", step_size=deltas[1])
     fleet.start_phones(["phone0"])
     fleet.start_phones(["phone1"])
-    fleet.check_model(fleet.compute_receipt_average())
+    fleet.check_receipts()
     assert 0 < fleet.get_estimate() @ deltas[0] <= 1
-    assert fleet.get_estimate() @ deltas[1] == pytest.approx(newest @ deltas[1])
+    # A failover has made the stripes' divisors differ.
+    for stripe in fleet.swarm.devices["seed"].state.replica.stripes:
+        added, step = stripe.select(fleet.get_estimate() - newest), stripe.select(deltas[0])
+        assert added * (step @ step) == pytest.approx(step * (step @ added), abs=1e-6)
+        assert step.any() or not added.any()
 
 
 def test_a_step_that_over_k_blocks_have_passed_is_dropped_and_counted(create_fleet):
@@ -251,7 +255,7 @@ def test_short_and_long_absences_that_overlap_erase_no_step(create_fleet):
     fleet.start_phones(["phone1"])
     fleet.phones["phone2"].take_steps(10, SPARSE_DELTAS[1])
     fleet.start_phones(["phone0"])
-    fleet.check_model(fleet.compute_receipt_average())
+    fleet.check_receipts()
 
 
 def test_a_phone_follows_training_back_toward_the_first_model(create_fleet):
