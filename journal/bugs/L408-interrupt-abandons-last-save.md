@@ -11,3 +11,6 @@
 **Test.** `test_an_interrupt_during_the_last_save_does_not_abandon_it`.
 
 **Cost.** With a `Client` whose peer is silent, such a call returns 0.8 s later.
+
+**The same with a budget.** The tester also read that a `with` block or a callback which ends while its peer is throttled saved nothing, although `suspend` does. Both now save the progress as deferred
+(`test_a_block_that_ends_while_its_peer_is_throttled_saves_its_progress`).

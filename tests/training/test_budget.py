@@ -1,13 +1,17 @@
 """Trainers whose peers have a budget."""
 
+import dataclasses
 import logging
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import numpy as np
+import pytest
 
 from pushsum import Budget, Client, Trainer, TrainerSettings
 from pushsum.cluster import Cluster
+from pushsum.training.checkpoint import decode_checkpoint
 from tests.peer.support import TIMEOUT_S, wait_until
 
 PARAMETER_COUNT = 50_000
@@ -47,6 +51,16 @@ def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_
     thread.join()
     assert_peer_suspends(trainer)
     assert [record for record in caplog.records if record.levelno >= logging.WARNING] == []
+
+
+def test_a_block_that_ends_while_its_peer_is_throttled_saves_its_progress(join_trainer):
+    model, budget = create_model(), Budget(duration_s=1e6, disk_bytes=8e7, is_paced=False)
+    with join_trainer(model, trainer_class=Trainer, settings=SETTINGS, budget=budget) as trainer:
+        trainer.peer.save_checkpoint = mock.Mock(wraps=trainer.peer.save_checkpoint)
+        status = dataclasses.replace(trainer.peer.get_status(), is_throttled=True, is_current=False)
+        trainer.peer.get_status = lambda: status
+        model["w"] += 1
+    assert decode_checkpoint(trainer.peer.save_checkpoint.call_args.args[0]).deferred_progress["w"] == pytest.approx(1)
 
 
 def test_peers_with_different_budgets_spend_them_and_every_update_counts(tmp_path):

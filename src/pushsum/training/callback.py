@@ -80,4 +80,4 @@ class BaseCallback:
 
     def _finish_training(self) -> None:
         with self:
-            self.trainer.synchronize()
+            self.trainer.save_last_progress()

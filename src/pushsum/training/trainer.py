@@ -52,6 +52,12 @@ class BaseTrainer(TrainerCore[Model]):
         self._check_credentials()
         return is_saved
 
+    def save_last_progress(self) -> None:
+        """Synchronize at the end of a run. If the peer's budget allows no step, save the progress as deferred."""
+        if not self.synchronize() and self._monitor.status.is_throttled:
+            with self._prepare_save():
+                self._finish_save(self._saver.save_last_progress)
+
     @contextlib.contextmanager
     def replace_weights(self, *, updates_statistics: bool = False) -> Iterator[None]:
         """Do not submit what the block does to the model, such as copying a moving average into it.
@@ -71,7 +77,7 @@ class BaseTrainer(TrainerCore[Model]):
         """Synchronize, unless an exception may have interrupted an optimizer step, then close."""
         with contextlib.closing(self):
             if exception_type is None and not self._is_forked() and not self._is_suspended:
-                self.synchronize()
+                self.save_last_progress()
 
     def _start_training(self) -> None:
         self._replacements = ReplacementTracker(self._adapter, self._local_model, self.counters)
