@@ -20,14 +20,11 @@ _RESUMED_OFFSET = 2**60
 
 def choose_step_label(state: ReplicaState, wall_time: float, rng: random.Random) -> int:
     """Return the least label of this run's steps."""
-    return _jump_to(_get_clock_label(wall_time), max(log.issued_label for log in state.step_logs), rng)
+    return _jump_to(get_clock_label(wall_time), max(log.issued_label for log in state.step_logs), rng)
 
 
-def choose_update_label(state: ReplicaState, wall_time: float, rng: random.Random, *, is_resumed: bool) -> int:
-    """Return the least label of this run's plain updates. It `is_resumed` if an earlier run had the same peer id."""
-    clock_label = _get_clock_label(wall_time)
-    if not is_resumed:
-        return clock_label
+def draw_resumed_label(state: ReplicaState, clock_label: int, rng: random.Random) -> int:
+    """Return the least label of this run's plain updates, if an earlier run had the same peer id."""
     issued_label = max(log.next_label for log in state.logs)
     return _jump_to(_RESUMED_OFFSET + clock_label, issued_label, rng) + 2 + rng.randrange(_MIN_JUMP)
 
@@ -37,7 +34,7 @@ def to_clock_label(label: int) -> int:
     return label % _RESUMED_OFFSET
 
 
-def _get_clock_label(wall_time: float) -> int:
+def get_clock_label(wall_time: float) -> int:
     return min(max(0, int(wall_time * LABELS_PER_SECOND)), _MAX_CLOCK_LABEL)
 
 

@@ -81,6 +81,13 @@ def seal_entry(context: Context, stripe_index: int, lane: Lane = Lane.UPDATE, we
     context.write(EntrySealed(stripe_index, data, lane, weight_units), False)
 
 
+def seal_updates(context: Context) -> None:
+    """Seal each stripe that has an unsealed update or adoption."""
+    for index, log in enumerate(context.state.logs):
+        if log.unsealed_indexes is not None:
+            seal_entry(context, index)
+
+
 def compute_adoption(state: ReplicaState, stripe_index: int) -> tuple[Lane, Float64Array]:
     """Return the lane and the values of a join that leaves the stripe's estimate as it is. Empty stands for zeros."""
     total = state.accounts[stripe_index].compute_total()

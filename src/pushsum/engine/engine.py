@@ -15,7 +15,7 @@ import numpy as np
 
 from pushsum.accounts.author_log import Entry, EntryId, IndexRange
 from pushsum.accounts.joins import Join, JoinId, decode_joins, encode_joins
-from pushsum.accounts.labels import choose_step_label, choose_update_label
+from pushsum.accounts.labels import choose_step_label, draw_resumed_label, get_clock_label
 from pushsum.accounts.records import (
     ContributionAdded,
     EntryAdded,
@@ -27,7 +27,7 @@ from pushsum.accounts.records import (
 )
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, Lane, compact_mass, create_zero_mass, decode_mass, encode_values
-from pushsum.aggregation.author import compute_adoption, round_mass, seal_entry
+from pushsum.aggregation.author import compute_adoption, round_mass, seal_entry, seal_updates
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.contacts import Contact
@@ -108,9 +108,8 @@ class Engine:
             state, settings, self._write_record, clock, connections, calls, counters, rng, incarnation, clock.now
         )
         # No entry spans two runs, so the entries of two copies of a disk are equal, or one is a prefix of the other.
-        for index, log in enumerate(state.logs):
-            if log.unsealed_indexes is not None and not state.is_forked:
-                seal_entry(context, index)
+        if not state.is_forked:
+            seal_updates(context)
         # No other disk can have issued labels of an id that this run has drawn.
         self._needs_gap = peer_id == state.peer_id
         if peer_id != state.peer_id:
@@ -118,7 +117,7 @@ class Engine:
             context.save_record(PeerIdReplaced(peer_id, drops_remainder=True, move_account_id=move_account_id))
         self._context = context
         self._has_no_contacts = is_alone
-        self._min_label = choose_update_label(state, wall_time, rng, is_resumed=self._needs_gap)
+        self._min_label = get_clock_label(wall_time)
         self._has_adopted, self._model_digest = False, state.compute_joined_digest()
         self._counted_sync_at = -math.inf
         self._pace = Pace(context)
@@ -310,10 +309,10 @@ class Engine:
         context, indexes = self._context, (update_index, update_index)
         assert context.state.has_joined and update_index > 0, "an update follows the join, which has index 0"
         leaves_gap, self._needs_gap = self._needs_gap, False
-        for index, log in enumerate(context.state.logs):
+        if leaves_gap:
+            self._min_label = draw_resumed_label(context.state, self._min_label, context.rng)
             # An adoption may be unsealed, and its entry would cover the gap.
-            if leaves_gap and log.unsealed_indexes is not None:
-                seal_entry(context, index)
+            seal_updates(context)
         weight = to_float(context.state.weight_units)
         context.save_record(ContributionAdded(delta, weight, indexes, self._min_label, leaves_gap))
         context.clock.schedule(context.clock.now)
