@@ -13,4 +13,8 @@
 **Cost.** An owner's wait ends one round trip later. Trainers and handovers do not wait for that.
 
 **Later fix.** [Labelled shares](../labelled-shares.md) brought it back. An owner now reports a plain update as published once any neighbor has its block (`engine/own_blocks.py`).
-It tracks each such block, since a slow neighbor may never have the latest. It does not wait if it is the only member, or if all its neighbors are in their first download.
+It tracks each such block, since a slow neighbor may never have the latest. It did not wait for a step, or if all its neighbors were in their first download.
+
+**Last fix.** Both exemptions are gone, and so is the counter `blocks_published_alone`, which the simulator's oracle had trusted. Only the sole member waits for no other disk.
+"Another disk" has [one definition](L340-leaver-as-second-disk.md). An owner's wait for its own step takes one more round trip, and a founder's wait lasts until a newcomer's first
+download has ended. See `tests/protocol/test_own_blocks.py`.

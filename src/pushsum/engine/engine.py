@@ -67,7 +67,7 @@ from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.handover import OwnershipRequest, RemainderCopy, SuccessorRequest
 from pushsum.wire.messages.offers import Offerer, OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
-from pushsum.wire.messages.reports import JoinList, JoinsRequest, NeighborReport, Profile, Renewal
+from pushsum.wire.messages.reports import JoinDigestsRequest, JoinList, JoinsRequest, NeighborReport, Profile, Renewal
 from pushsum.wire.messages.shares import CallBody, ShareMessage
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 
@@ -438,6 +438,7 @@ class Engine:
             has_stalled,
             self._model_digest,
             self._witnesses.is_overdue,
+            is_leaving=self._handover.goal is Goal.LEAVE,
         )
         self._reporter.advance(profile, self._joins.digest)
         calls.advance()
@@ -493,8 +494,12 @@ class Engine:
         match body := request.body:
             case CatchUpRequest():
                 self._stripes[body.stripe_index].replica.handle_request(request, body)
+            case JoinsRequest() if body.data and self._handover.goal is Goal.LEAVE:
+                request.refuse()
             case JoinsRequest():
                 self._joins.handle_request(request, body)
+            case JoinDigestsRequest():
+                self._joins.handle_digests_request(request, body)
             case SumRequest() | HolderRequest() | HalfRequest():
                 self._tasks.handle_request(request, body)
             case MemberRequest():

@@ -18,6 +18,7 @@ from weakref import ref
 from pushsum.accounts.account import AccountSet, Block, Head
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, Heights, Lane, Sum, encode_mass, encode_values
+from pushsum.accounts.version import Version
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base import tuning
@@ -142,9 +143,8 @@ class Ownership:
         (heights, until), index = self._transferred, self._stripe.index
         if not heights or self._context.clock.is_due(until):
             return False
-        versions = [each.versions[index] for each in self._neighbors.list_reporting() if index in each.versions]
         known_ids = self._replica.accounts.heights.keys() & heights
-        return any(all(each.heights.get(key, 0) < heights[key] for each in versions) for key in known_ids)
+        return not all(self._neighbors.has_copy(index, Version({key: heights[key]})) for key in known_ids)
 
     def handle_offer(self, term: Term, offer: EntryOffer) -> None:
         if offer.kind.lane is not Lane.STEP:

@@ -189,7 +189,9 @@ class Steps:
         ranges = [each for stripe in self._stripes for each in stripe.author.list_unpublished_indexes()]
         if not is_deadlocked or self._is_full:
             ranges += [entry.update_indexes for author in authors for entry in author.list_unlent_entries()]
-        return max(0, min(ranges)[0] - 1) if ranges else update_count
+        indexes = [each.ownership.own_blocks.find_first_unreplicated() for each in self._stripes]
+        indexes += [first for first, _ in ranges]
+        return max(0, min((each - 1 for each in indexes if each is not None), default=update_count))
 
     def _predict_factors(self, step_weight: float) -> list[float]:
         divisors = (each.merged.header.divisor if each.merged else 0.0 for each in self._context.state.progress)

@@ -20,7 +20,6 @@ _DESCRIPTIONS = {
     "batches_refined": "Times that this peer asked a batch for more bits, because its masked sum had wrapped.",
     "batches_failed": "Batches that this peer repeated or dropped because a member failed.",
     "batches_summed": "Batches of uploads that this peer added.",
-    "blocks_published_alone": "Own blocks whose updates were reported as published before any neighbor had a model.",
     "blocks_received": "Blocks of other owners that this peer applied.",
     "blocks_settled": "Blocks that this peer saved as an owner.",
     "branches_merged": "Concurrent branches of training progress that this peer averaged as an owner.",

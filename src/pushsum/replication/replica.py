@@ -107,15 +107,16 @@ class Replica:
             self._goal = version, sent_at
             self._check_goal()
 
-    def record_replicas(self, version: Version) -> None:
-        """Note that a neighbor has synced `version`. It may stop right after saying so."""
+    def record_replicas(self, neighbor: Neighbor) -> None:
+        """Note which of this peer's blocks `neighbor` has reported. It may stop right after saying so."""
         index, unreplicated = self._stripe.index, self.unreplicated
         for key, height in unreplicated.heights.items():
-            if version.heights.get(key, 0) >= height:
+            if neighbor.has_copy(index, Version({key: height})):
                 self._context.write(BlockReplicated(index, key), False)
-        for key, height in unreplicated.heads.items():
-            if version.heads.get(key, 0) >= height or version.heads == self.progress.heads:
-                self._context.write(StepBlockReplicated(index), False)
+        if unreplicated.heads and any(
+            neighbor.has_copy(index, Version(heads=each)) for each in (unreplicated.heads, self.progress.heads)
+        ):
+            self._context.write(StepBlockReplicated(index), False)
 
     def decide_tentative_sums(self, account_id: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """A resumed entry stays in doubt only while some account is not absorbed, which its original may have used."""

@@ -95,6 +95,9 @@ class Reporter:
         context.clock.observe(report.swarm_time)
         # A failover waits for any report.
         is_repetition = self._neighbors.handle_report(neighbor, report) and all(each.route for each in self._trackers)
+        # A neighbor that cancels its leave reports no stripe again.
+        for replica in self._replicas:
+            replica.record_replicas(neighbor)
         has_other_owner = False
         # Stale members that cannot reach each other have met once this peer is connected to several.
         is_witness = not report.profile.is_searching or self._neighbors.count_members() > 1
@@ -103,7 +106,6 @@ class Reporter:
             heartbeat, synced_at = stripe.heartbeat, -math.inf if replica.synced_at is None else replica.synced_at
             own_account_id = tracker.route and tracker.route.heartbeat.account_id
             has_other_owner |= own_account_id != (heartbeat and heartbeat.account_id)
-            replica.record_replicas(stripe.version)
             if heartbeat is None:
                 continue
             heartbeat = replace(heartbeat, owner=context.resolve_contact(heartbeat.owner, sender_id))

@@ -13,9 +13,9 @@ from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
 from pushsum.roster.limit_checks import check_joins
 from pushsum.roster.neighbors import Neighbors
-from pushsum.rpc.calls import Call, CallState, Request, RequestState
+from pushsum.rpc.calls import Call, Request, RequestState
 from pushsum.wire.messages.handover import Confirmation
-from pushsum.wire.messages.reports import JoinList, JoinsRequest
+from pushsum.wire.messages.reports import JoinDigestsRequest, JoinList, JoinsRequest
 from pushsum.wire.messages.shares import CallBody
 
 # A request has a bucket for about this many joins, and a power of two of them up to the second number.
@@ -107,30 +107,44 @@ class JoinGossip:
         if not body.bucket_digests:
             request.send_reply(Confirmation())
             return
-        count, excess_bytes = divmod(len(body.bucket_digests), 8)
-        if excess_bytes or _MAX_BUCKET_COUNT % count:
-            raise ProtocolError(
-                f"bucket_digests must be 2**k <= {_MAX_BUCKET_COUNT} words, got {len(body.bucket_digests)} bytes"
-            )
-        known, differs = (
-            self._context.state.joins,
-            self._fold_digests(count) != np.frombuffer(body.bucket_digests, "<u8"),
-        )
-        is_selected = differs[known.ids % count]
+        differing = self.select_differing_joins(body.bucket_digests)
         self._large_replies = [each for each in self._large_replies if each.state is RequestState.ANSWERED]
-        if is_selected.sum() > _LARGE_REPLY_JOIN_COUNT:
+        if len(differing) > _LARGE_REPLY_JOIN_COUNT:
             if len(self._large_replies) >= _MAX_LARGE_REPLY_COUNT:
                 request.refuse()
                 return
             self._large_replies.append(request)
-        request.send_reply(Confirmation(), [encode_joins(known.select_rows(is_selected))])
+        request.send_reply(Confirmation(), [encode_joins(differing)])
+
+    def build_digests_request(self) -> JoinDigestsRequest:
+        return JoinDigestsRequest(self._choose_bucket_count())
+
+    def handle_digests_request(self, request: Request[CallBody], body: JoinDigestsRequest) -> None:
+        if body.bucket_count < 1 or _MAX_BUCKET_COUNT % body.bucket_count:
+            raise ProtocolError(f"bucket_count must be 2**k <= {_MAX_BUCKET_COUNT}, got {body.bucket_count}")
+        request.send_reply(Confirmation(), [self._fold_digests(body.bucket_count).tobytes()])
+
+    def select_differing_joins(self, bucket_digests: bytes) -> JoinMap:
+        """Return the joins in each bucket whose digest is not that in `bucket_digests`, or raise ProtocolError."""
+        count, excess_bytes = divmod(len(bucket_digests), 8)
+        if excess_bytes or not count or _MAX_BUCKET_COUNT % count:
+            raise ProtocolError(
+                f"bucket_digests must be 2**k <= {_MAX_BUCKET_COUNT} words, got {len(bucket_digests)} bytes"
+            )
+        known, differs = self._context.state.joins, self._fold_digests(count) != np.frombuffer(bucket_digests, "<u8")
+        return known.select_rows(differs[known.ids % count])
+
+    def save_leaver_joins(self, leaver: Contact, data: bytes) -> None:
+        """Merge the joins in `data` and sync the map, since `leaver` may have had the only other copy of any row."""
+        self.merge_joins(self._decode_checked_joins(leaver, data))
+        self._context.save_record(JoinsMerged(b""))
 
     def advance(self) -> None:
         context, state = self._context, self._context.state
         self._advance_repair()
         if state.has_joined and self.copy_count < _COPY_COUNT:
-            self._copies = {key: call for key, call in self._copies.items() if call.state is not CallState.FAILED}
-            for neighbor in self._neighbors.linked:
+            self._copies = {key: call for key, call in self._copies.items() if call.reply or not call.is_finished}
+            for neighbor in (each for each in self._neighbors.linked if not each.is_leaving):
                 if len(self._copies) < _COPY_COUNT and neighbor.contact.peer_id not in self._copies:
                     request = JoinsRequest(b"", encode_joins({state.join_id: state.joins[state.join_id]}))
                     self._copies[neighbor.contact.peer_id] = context.calls.start_call(neighbor.contact, request)
@@ -167,7 +181,7 @@ class JoinGossip:
         }
         is_due = bool(ahead) and clock.is_due(self._repaired_at + pause_s)
         if is_due := is_due or (bool(differing) and clock.is_due(self._repair_at, clock.period_s)):
-            count = min(_MAX_BUCKET_COUNT, 1 << (len(context.state.joins) // _JOINS_PER_BUCKET).bit_length())
+            count = self._choose_bucket_count()
             candidates = ahead or differing
             sources = [each for each, report in candidates.items() if not report.profile.is_full] or list(candidates)
             request, self._repaired_at = JoinsRequest(self._fold_digests(count).tobytes()), clock.now
@@ -193,6 +207,9 @@ class JoinGossip:
         if (connection := self._context.connections.get_by_contact(sender)) is not None:
             check_joins(connection, joins)
         return joins
+
+    def _choose_bucket_count(self) -> int:
+        return min(_MAX_BUCKET_COUNT, 1 << (len(self._context.state.joins) // _JOINS_PER_BUCKET).bit_length())
 
     def _fold_digests(self, bucket_count: int) -> Array:
         digests: Array = np.bitwise_xor.reduce(self._bucket_digests.reshape(-1, bucket_count))

@@ -49,6 +49,17 @@ class Neighbor:
     def capability(self) -> Capability:
         return self.report.profile.capability if self.report else Capability.UNAVAILABLE
 
+    @property
+    def is_leaving(self) -> bool:
+        return self.report is not None and self.report.profile.is_leaving
+
+    def has_copy(self, stripe_index: int, version: Version) -> bool:
+        """Return whether it has reported `version` as synced, on a disk that stays in the swarm.
+
+        This is what "on another disk" means for updates, steps and accounts.
+        """
+        return not self.is_leaving and self.versions.get(stripe_index, Version()).has_reached(version)
+
 
 class Neighbors:
     def __init__(self, context: Context, list_contacts: Callable[[], Sequence[Contact]]) -> None:
@@ -72,6 +83,13 @@ class Neighbors:
     def list_reporting(self) -> list[Neighbor]:
         """Return the connected peers that have sent a report, linked or not."""
         return [each for each in self._by_peer_id.values() if each.report is not None]
+
+    def list_available(self) -> list[Neighbor]:
+        """Return the linked peers that have joined, and are not stopping."""
+        return [each for each in self.linked if each.capability is not Capability.UNAVAILABLE]
+
+    def has_copy(self, stripe_index: int, version: Version) -> bool:
+        return any(each.has_copy(stripe_index, version) for each in self.list_reporting())
 
     def count_members(self) -> int:
         """Return how many connected peers have joined, and are not stopping."""

@@ -10,7 +10,7 @@ from pushsum.wire.messages.batches import MassRequest
 from pushsum.wire.messages.calls import CallReply, CallRequest, ChunkReply, InlinePayload
 from pushsum.wire.messages.handover import SuccessorRequest
 from pushsum.wire.messages.pairs import PairHalves, ProxyRequest
-from pushsum.wire.messages.reports import JoinsRequest
+from pushsum.wire.messages.reports import JoinDigestsRequest, JoinsRequest
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 
 TRAFFIC_KINDS = ("upload", "sum", "block", "handover", "relay", "control")
@@ -25,6 +25,7 @@ _PAYLOAD_KINDS: dict[type, str] = {
     PairHalves: _HALVES,
     ProxyRequest: "upload",
     JoinsRequest: "control",
+    JoinDigestsRequest: "control",
     SuccessorRequest: "handover",
 }
 _MAX_REMEMBERED_COUNT = 200_000

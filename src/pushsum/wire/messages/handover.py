@@ -16,7 +16,7 @@ class OwnershipRequest:
 
 @dataclass(frozen=True, slots=True)
 class SuccessorRequest:
-    """A leaver's entries by stripe index, whose `data` are the payloads, and its join with the mark of departure."""
+    """A leaver's entries by stripe index, whose `data` are the payloads, its departure and any further joins."""
 
     entries: tuple[tuple[StripeIndex, Entry], ...]
     joins: bytes

@@ -57,6 +57,8 @@ class Profile:
     model_digest: Identifier = 0
     # See `replication/witnesses.py`.
     is_overdue: bool = False
+    # Whether its disk is about to be deleted, and so is no copy of anything.
+    is_leaving: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -95,3 +97,10 @@ class JoinsRequest:
     bucket_digests: bytes
     # Joins that the receiver syncs before it replies.
     data: bytes = b""
+
+
+@dataclass(frozen=True, slots=True)
+class JoinDigestsRequest:
+    """Asks for the receiver's `JoinsRequest.bucket_digests`. They are the payload of a `Confirmation`."""
+
+    bucket_count: int

@@ -7,7 +7,7 @@ from pushsum.wire.messages.handover import Confirmation, OwnershipRequest, Remai
 from pushsum.wire.messages.metrics import MetricSumsRequest
 from pushsum.wire.messages.offers import OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
-from pushsum.wire.messages.reports import JoinList, JoinsRequest, NeighborReport, Renewal
+from pushsum.wire.messages.reports import JoinDigestsRequest, JoinList, JoinsRequest, NeighborReport, Renewal
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumReply, SumRequest
 
 ShareMessage = NeighborReport | Renewal | JoinList | OfferList | CallMessage
@@ -31,4 +31,5 @@ CallBody = (
     | MetricSumsRequest
     | RemainderCopy
     | TrainerList
+    | JoinDigestsRequest
 )
