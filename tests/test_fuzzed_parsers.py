@@ -11,6 +11,7 @@ from pushsum.accounts.value_grid import decode_branch_values
 from pushsum.codec.vectors import encode_bit_exact
 from pushsum.errors import ProtocolError
 from pushsum.pairs.share import Share, decode_share
+from pushsum.wire.messages.pairs import TermConditions
 from tests.fuzzing import fuzz_parser
 
 BOUNDS = (0, 100, 300)
@@ -38,12 +39,15 @@ def test_mutated_increments_are_refused_or_continue_the_parent():
 
 
 def test_a_mutated_payload_of_a_share_is_refused_or_finite():
-    shares = (Share.from_term(Term(Part(author_id, 0, 1, UNIT_COUNT // 2), 7, VALUES), {}) for author_id in range(3))
+    shares = (
+        Share.from_term(Term(Part(author_id, 0, 1, UNIT_COUNT // 2), 7, VALUES), TermConditions())
+        for author_id in range(3)
+    )
     payloads = sum(shares, Share()).encode_payloads(BOUNDS)
     for index, sample in enumerate(payloads):
 
         def parse_share(data, index=index):
-            share = decode_share([*payloads[:index], data, *payloads[index + 1 :]], {}, BOUNDS)
+            share = decode_share([*payloads[:index], data, *payloads[index + 1 :]], TermConditions(), BOUNDS)
             assert np.isfinite(share.mass).all() and np.isfinite(share.fractions).all()
 
         fuzz_parser(parse_share, [sample], ProtocolError, case_count=300)

@@ -12,6 +12,7 @@ from pushsum.errors import ProtocolError
 from pushsum.pairs.precision import Grid
 from pushsum.pairs.share import Share, decode_share
 from pushsum.tensors.schema import TensorSchema
+from pushsum.wire.messages.pairs import TermConditions
 
 SIZE = 128
 BOUNDS = (0, SIZE)
@@ -19,7 +20,7 @@ BOUNDS = (0, SIZE)
 
 def create_share(part, weight_units=0):
     """Return the share of one term, whose entry is 1 at the index of its author."""
-    return Share.from_term(Term(part, weight_units, np.eye(SIZE)[part.author_id]), {})
+    return Share.from_term(Term(part, weight_units, np.eye(SIZE)[part.author_id]), TermConditions())
 
 
 @pytest.mark.parametrize("seed", range(5))
@@ -32,7 +33,7 @@ def test_a_block_matches_its_manifest_whichever_halves_are_lost_or_repeated(seed
         sender, receiver = rng.sample(range(len(shares)), 2)
         shares[sender], half = shares[sender].split_halves(grid)
         for _ in range(rng.choice([0, 1, 1, 2])):
-            shares[receiver] += decode_share(half.encode_payloads(BOUNDS), {}, BOUNDS)
+            shares[receiver] += decode_share(half.encode_payloads(BOUNDS), TermConditions(), BOUNDS)
         total = shares[receiver].compute_sum(2.0**-24)
         missing = [total.manifest.list_missing_parts(Part(index, 0, 1)) for index in range(8)]
         fractions = [1 - sum(part.fraction for part in each) for each in missing]
@@ -66,4 +67,4 @@ def test_a_malformed_half_is_refused(index, change):
     payloads = (create_share(Part(1, 0, 1)) + create_share(Part(2, 0, 1))).encode_payloads(BOUNDS)
     payloads[index] = change(payloads[index])
     with pytest.raises(ProtocolError):
-        decode_share(payloads, {}, BOUNDS)
+        decode_share(payloads, TermConditions(), BOUNDS)

@@ -1,9 +1,19 @@
 """A join that counts tentatively stays in the divisor of the updates, whatever happens to its sum."""
 
+import numpy as np
 import pytest
 
-from tests.protocol.faults import get_value, record_messages, set_owner
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
+from pushsum.base.weights import to_units
+from tests.protocol.faults import get_counters, get_value, record_messages, set_owner
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    get_node,
+    submit_update,
+    wait_until,
+)
 
 
 def test_a_longer_entry_of_the_original_does_not_void_the_join_of_a_copy():
@@ -59,3 +69,29 @@ def test_the_updates_keep_their_divisor_when_a_returning_owner_voids_the_join_of
     if not is_uninstalled:
         swarm.devices["y"].start()
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("slowdown", [1.0, 10.0])
+def test_in_pairs_the_updates_keep_their_divisor_when_parts_of_the_joins_void_their_retries(slowdown):
+    swarm = create_swarm("ab", stripe_count=1, mixing="pairs", workload=FixedWorkload({"w": np.zeros(8)}))
+    set_owner(swarm, "a")
+    for index, name in enumerate("uvwxyz"):
+        add_peer(swarm, name, 1e-9 * (1 + index), weight=10.0, slowdown=slowdown if name == "z" else 1.0)
+    wait_until(swarm, lambda: get_counters(swarm, "a")["shares_received"] > 1 and has_partial_share(swarm, "a"))
+    swarm.network.set_partition("a")
+    swarm.run_rounds(25)
+    receipts = {name: swarm.submit_update(name, {"w": np.ones(8)}) for name in "uvwxyz"}
+    swarm.run_rounds(25)
+    assert all(swarm.devices[name].get_receipt(each.update_id).is_final for name, each in receipts.items())
+    assert get_value(swarm, "b") == pytest.approx(60 / 62, rel=1e-3)
+    for name in receipts:
+        swarm.devices[name].stop()
+    swarm.network.heal()
+    swarm.run_rounds(15)
+    assert swarm.devices["b"].state.replica.get_weight_units(0) < to_units(60.0)
+    assert [get_value(swarm, name) for name in "ab"] == pytest.approx([60 / 62] * 2, rel=1e-3)
+
+
+def has_partial_share(swarm, name):
+    participations = get_node(swarm, name).engine._mixer._exchanges.participations
+    return any(each.share.measure_shortfall() > 0.1 for each in participations.values())

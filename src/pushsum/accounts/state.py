@@ -157,7 +157,7 @@ class ReplicaState:
         header = total.header
         if (weight_units := header.weight_units + self.get_carried_weight_units(stripe_index)) <= 0:
             return 0.0
-        return to_float(max(weight_units + sum(header.find_missing_joins().values()), header.author_weight_units))
+        return to_float(max(weight_units + header.compute_missing_weight(), header.author_weight_units))
 
     def verify(self) -> None:
         """Raise CorruptDataError unless every mass is finite and has the size of its stripe."""

@@ -139,10 +139,16 @@ class SumHeader:
         return SumHeader(self.manifest | other.manifest, weight_units, doubts, author_units, open_joins)
 
     def find_missing_joins(self) -> dict[int, int]:
-        """Return those of `open_joins` that the sum lacks. A join has the label 0."""
-        return {
-            key: units for key, units in self.open_joins.items() if not self.manifest.touched.count_labels(key, 0, 1)
-        }
+        """Return those of `open_joins` that the sum lacks, or has only a part of. A join has the label 0."""
+        return {key: units for key, units in self.open_joins.items() if not self.manifest.count_labels(key, 0, 1)}
+
+    def compute_missing_weight(self) -> int:
+        """Return the units of `open_joins` that `weight_units` lacks."""
+        return sum(
+            part.scale_weight(units)
+            for key, units in self.open_joins.items()
+            for part in self.manifest.list_missing_parts(Part(key, 0, 1))
+        )
 
 
 @dataclass(frozen=True, slots=True, eq=False)

@@ -111,10 +111,10 @@ class Exchanges:
             raise ProtocolError(f"a PairHalves must have {expected_count} payloads, got {len(request.payloads)}")
         # The partner's answer may be in the same batch, and this peer must halve its shares before it adds to them.
         self._finish_calls()
-        for index, (key, doubts) in enumerate(body.halves):
+        for index, (key, conditions) in enumerate(body.halves):
             if (participation := self.participations.get(key)) is not None:
                 payloads = request.payloads[index * PAYLOAD_COUNT : (index + 1) * PAYLOAD_COUNT]
-                half = decode_share(payloads, doubts, participation.grid.bounds)
+                half = decode_share(payloads, conditions, participation.grid.bounds)
                 if (sender := self._context.connections.get_by_contact(request.sender)) is not None:
                     check_weight(sender, half.find_weight_units(request.sender.peer_id))
                 # Once all terms have spread, every half has these rows, and none needs to send them.
@@ -178,7 +178,7 @@ class Exchanges:
         for key, participation in self.participations.items():
             if key in collection_ids:
                 half = participation.take_half()
-                headers.append((key, half.doubts))
+                headers.append((key, half.conditions))
                 payloads += half.encode_payloads(participation.grid.bounds)
                 context.counters.update(halves_sent=int(bool(half)), shares_sent=int(bool(half)))
         if headers:

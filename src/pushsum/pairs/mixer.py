@@ -16,7 +16,7 @@ from dataclasses import replace
 
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import decode_parts
-from pushsum.accounts.sums import Heights, Lane, Term
+from pushsum.accounts.sums import Lane, Term
 from pushsum.base.contacts import Contact
 from pushsum.pairs.epochs import Epochs
 from pushsum.pairs.exchanges import Exchanges, Participation
@@ -30,7 +30,7 @@ from pushsum.roster.neighbors import Neighbors
 from pushsum.rpc.calls import Request
 from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.offers import EntryOffer, Offerer
-from pushsum.wire.messages.pairs import Epoch, PairHalves, PairInvitation, ProxyRequest
+from pushsum.wire.messages.pairs import Epoch, PairHalves, PairInvitation, ProxyRequest, TermConditions
 from pushsum.wire.messages.shares import CallBody
 
 # An author whose replica has been too far behind for this many epochs in a row uses a proxy for its next terms.
@@ -124,19 +124,19 @@ class _StripeMixer:
     def _copy_terms(self, epoch: Epoch) -> Share:
         """Return the terms that have yet to enter `epoch`: this peer's once, and those of slow peers as they arrive."""
         collection = epoch.collection
-        sources: list[tuple[Sequence[Term], Heights]] = [
-            (each.terms, each.body.doubts) for each in self.proxy.take_hosted(epoch)
+        sources: list[tuple[Sequence[Term], TermConditions]] = [
+            (each.terms, each.body.conditions) for each in self.proxy.take_hosted(epoch)
         ]
         if collection.collection_id in self._awaited_ids:
             self._awaited_ids.remove(collection.collection_id)
             self._missed_count = 0
             delegated = self.client.find_delegated(collection.kind.lane)
             if upload := prepare_upload(self._context, self._stripe, collection, epoch.divisor_units, delegated):
-                sources.append((upload.terms, upload.header.doubts))
+                sources.append((upload.terms, TermConditions.from_header(upload.header)))
                 self._entered[collection.collection_id] = collection.kind.lane
         shares = (
-            Share.from_term(each, doubts)
-            for terms, doubts in sources
+            Share.from_term(each, conditions)
+            for terms, conditions in sources
             for each in terms
             if each.part not in epoch.excluded
         )

@@ -23,7 +23,7 @@ from pushsum.rpc.calls import Call, Request
 from pushsum.wire.messages.collections import Capability, Collection, UploadKind
 from pushsum.wire.messages.handover import Confirmation
 from pushsum.wire.messages.offers import EntryOffer, Offerer
-from pushsum.wire.messages.pairs import Epoch, ProxyRequest
+from pushsum.wire.messages.pairs import Epoch, ProxyRequest, TermConditions
 from pushsum.wire.messages.reports import Heartbeat
 from pushsum.wire.messages.shares import CallBody
 
@@ -83,7 +83,7 @@ class ProxyClient:
         terms = upload.terms
         headers = tuple((each.part, each.weight_units) for each in terms)
         payloads = [encode_mass(each.mass, context.get_bounds(collection)) for each in terms]
-        request = ProxyRequest(collection, headers, upload.header.doubts, offer.divisor_units)
+        request = ProxyRequest(collection, headers, TermConditions.from_header(upload.header), offer.divisor_units)
         call = context.calls.start_call(context.rng.choice(proxies).contact, request, payloads)
         self._delegations.append(_Delegation(call, offer.kind, Manifest.from_parts(each.part for each in terms)))
         context.counters.update(["shares_sent", "proxied_uploads"])
@@ -128,7 +128,8 @@ class Proxy:
         terms = [Term(part, weight_units, mass) for (part, weight_units), mass in zip(body.terms, masses, strict=True)]
         hosted = Hosted(request, body, terms, self._context.clock.now)
         if (sender := self._context.connections.get_by_contact(request.sender)) is not None:
-            weight_units = max((each.weight_units for each in terms), default=0)
+            author_units = body.conditions.author_weight_units, sum(body.conditions.open_joins.values())
+            weight_units = max(*author_units, *(each.weight_units for each in terms))
             check_upload(sender, lane, hosted.manifest, weight_units, has_update=body.divisor_units > 0)
         is_step = lane is Lane.STEP
         # An author that has restarted sends its terms again.

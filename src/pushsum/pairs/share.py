@@ -14,21 +14,19 @@ import numpy as np
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import AUTHOR_ID_LIMIT, LABEL_LIMIT, UNIT_COUNT, Part
 from pushsum.accounts.sums import (
-    Heights,
     Sum,
-    SumHeader,
     Term,
     add_masses,
     compact_mass,
     create_zero_mass,
     decode_mass,
     encode_mass,
-    merge_heights,
 )
 from pushsum.base.arrays import Array, Bounds, Float64Array
 from pushsum.codec.fixed_point import MAX_MAGNITUDE
 from pushsum.errors import ProtocolError
 from pushsum.pairs.precision import Grid
+from pushsum.wire.messages.pairs import TermConditions
 
 # An encoded share has these payloads: rows, fractions and mass.
 PAYLOAD_COUNT = 3
@@ -47,12 +45,12 @@ class Share:
     rows: bytes = b""
     fractions: Float64Array = field(default_factory=create_zero_mass)
     mass: Float64Array = field(default_factory=create_zero_mass)
-    doubts: Heights = field(default_factory=dict)
+    conditions: TermConditions = field(default_factory=TermConditions)
 
     @classmethod
-    def from_term(cls, term: Term, doubts: Heights) -> "Share":
+    def from_term(cls, term: Term, conditions: TermConditions) -> "Share":
         row = _ROW.pack(*term.part, term.weight_units.to_bytes(_WEIGHT_SIZE_BYTES, "big", signed=True))
-        return cls(row, np.ones(1), compact_mass(term.compute_mass()), doubts)
+        return cls(row, np.ones(1), compact_mass(term.compute_mass()), conditions)
 
     @property
     def max_width(self) -> float:
@@ -66,13 +64,13 @@ class Share:
         if not self or not other:
             return self or other
         rows, first, second = _align_labels(self, other)
-        return Share(rows, first + second, add_masses(self.mass, other.mass), merge_heights(self.doubts, other.doubts))
+        return Share(rows, first + second, add_masses(self.mass, other.mass), self.conditions | other.conditions)
 
     def split_halves(self, grid: Grid) -> tuple["Share", "Share"]:
         """Return the half to keep and the half to send. The first takes up the rounding error of the second."""
         fractions, sent = self.fractions / 2, grid.round_mass(self.mass / 2, self.max_width)
         kept = add_masses(self.mass, -sent)
-        return Share(self.rows, fractions, kept, self.doubts), Share(self.rows, fractions, sent, self.doubts)
+        return Share(self.rows, fractions, kept, self.conditions), Share(self.rows, fractions, sent, self.conditions)
 
     def list_author_ids(self) -> list[int]:
         author_ids: list[int] = _view_parts(self.rows)[:, 0].tolist()
@@ -128,11 +126,11 @@ class Share:
                 part = part._replace(high=part.low + max(1, round(fraction * (part.high - part.low))))
             parts.append(part)
             weight_units += part.scale_weight(int.from_bytes(row[5], "big", signed=True))
-        header = SumHeader(Manifest.from_parts(parts), weight_units, self.doubts)
+        header = self.conditions.build_header(Manifest.from_parts(parts), weight_units)
         return Sum(header, self.mass / self.fractions.max()) if parts else Sum()
 
     def encode_payloads(self, bounds: Bounds) -> list[bytes]:
-        """Return the payloads. The doubts travel in the call's body."""
+        """Return the payloads. The conditions travel in the call's body."""
         return [self.rows, self.fractions.tobytes(), encode_mass(self.mass, bounds)]
 
     def _compute_shortfalls(self) -> Array:
@@ -140,7 +138,7 @@ class Share:
         return shortfalls
 
 
-def decode_share(payloads: Sequence[bytes], doubts: Heights, bounds: Bounds) -> Share:
+def decode_share(payloads: Sequence[bytes], conditions: TermConditions, bounds: Bounds) -> Share:
     """Invert `encode_payloads`, or raise ProtocolError."""
     rows, fraction_data, mass_data = payloads
     if len(rows) % _ROW.size or len(fraction_data) != len(rows) // _ROW.size * 8 or (mass_data and not rows):
@@ -157,7 +155,7 @@ def decode_share(payloads: Sequence[bytes], doubts: Heights, bounds: Bounds) -> 
     mass = decode_mass(mass_data, bounds)
     if np.abs(mass).max(initial=0) > MAX_MAGNITUDE * fractions.max():
         raise ProtocolError(f"the mass of a share over its largest fraction must be at most {MAX_MAGNITUDE:g}")
-    return Share(rows, fractions, mass, doubts)
+    return Share(rows, fractions, mass, conditions)
 
 
 def _view_parts(rows: bytes) -> Array:

@@ -1,11 +1,12 @@
 """The messages of `mixing="pairs"`."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Annotated
 
 from pushsum.accounts.layout import MAX_STRIPE_COUNT
+from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
-from pushsum.accounts.sums import Heights, Identifier, Lane, WeightUnits
+from pushsum.accounts.sums import Heights, Identifier, Lane, SumHeader, WeightUnits
 from pushsum.accounts.version import Version
 from pushsum.base.constraints import MaxLength, Range, check_range
 from pushsum.base.contacts import Contact
@@ -43,10 +44,29 @@ class PairInvitation:
 
 
 @dataclass(frozen=True, slots=True)
-class PairHalves:
-    """The collection id and the doubts of each half in the payloads."""
+class TermConditions:
+    """The fields of a `SumHeader` that do not depend on which fraction of each term it has."""
 
-    halves: Annotated[tuple[tuple[Identifier, Heights], ...], MaxLength(MAX_STRIPE_COUNT * MAX_EPOCH_COUNT)]
+    doubts: Heights = field(default_factory=dict)
+    author_weight_units: WeightUnits = 0
+    open_joins: dict[Identifier, WeightUnits] = field(default_factory=dict)
+
+    @classmethod
+    def from_header(cls, header: SumHeader) -> "TermConditions":
+        return cls(header.doubts, header.author_weight_units, header.open_joins)
+
+    def __or__(self, other: "TermConditions") -> "TermConditions":
+        return self.from_header(self.build_header(Manifest(), 0).unite(other.build_header(Manifest(), 0)))
+
+    def build_header(self, manifest: Manifest, weight_units: int) -> SumHeader:
+        return SumHeader(manifest, weight_units, self.doubts, self.author_weight_units, self.open_joins)
+
+
+@dataclass(frozen=True, slots=True)
+class PairHalves:
+    """The collection id and the conditions of each half in the payloads."""
+
+    halves: Annotated[tuple[tuple[Identifier, TermConditions], ...], MaxLength(MAX_STRIPE_COUNT * MAX_EPOCH_COUNT)]
 
 
 @dataclass(frozen=True, slots=True)
@@ -57,7 +77,7 @@ class ProxyRequest:
     collection: Collection
     # Each part, with the weight of its entry.
     terms: tuple[tuple[Part, Annotated[int, Range(-MAX_PEER_UNITS, MAX_PEER_UNITS)]], ...]
-    doubts: Heights
+    conditions: TermConditions
     # As in `EntryOffer`.
     divisor_units: WeightUnits
 
