@@ -23,4 +23,4 @@ has lost several unsynced updates at once.
 **Afterwards.** Of 8,081 seeds from 300000, 19 missed a deadline, and one found a check that did not count a holder which had switched generation.
 In one, a restored snapshot published the first update of a copy's entry, which then counted twice ([L3](L3-copied-disks.md)).
 The late seeds that we read mostly have slow links or `hold` ([H1](H1-slow-convergence.md)). These are not traced: in 304306, with `hold`, a copy never uploaded in one stripe. In 306880 and 307388
-the swarm lacks the join of a peer that has left. In the first, the only other disk that had it was overwritten by a backup, so the oracle may expect too much. We did not read 304716, 306893, 307764 or 307770. Of 300 earlier seeds in pairs, 5 failed, one with a divisor that was off by 1e-4.
+the swarm lacks the join of a peer that has left. In the first, the only other disk that had it was overwritten by a backup, so the oracle may expect too much. [H346](H346-untraced-fault-seeds.md) has since traced these, and 304716, 306893, 307764 and 307770. Of 300 earlier seeds in pairs, 5 failed, one with a divisor that was off by 1e-4.

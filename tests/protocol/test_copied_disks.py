@@ -450,3 +450,17 @@ def test_a_clone_with_an_upload_of_an_earlier_generation_does_not_bring_it_back(
     swarm.add_host("copy", [owner])
     swarm.restore_backup(backup, "copy").start()
     assert_heals_to(swarm, MODEL_VALUE, 5)
+
+
+def test_copies_that_offer_the_same_held_update_do_not_count_towards_its_batch():
+    swarm = create_swarm("abcdef", stripe_count=1, small_batch_policy="hold", min_aggregation_count=3)
+    receipt = submit_update(swarm, "a", 4.0)
+    for name in "xy":
+        swarm.add_host(name, ["b"])
+        swarm.restore_backup(swarm.take_backup("a"), name).start()
+    swarm.destroy_disk("a")
+    swarm.run_rounds(3)
+    for name in "bcdef":
+        submit_update(swarm, name, 1.0)
+    swarm.run_rounds(10)
+    assert swarm.devices["x"].get_status().mixed_update_index == receipt.update_index

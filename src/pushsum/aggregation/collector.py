@@ -178,7 +178,7 @@ class Collector:
         outsiders = [each.author for each in offers if each.capability >= Capability.BUDGETED]
         min_count = settings.min_aggregation_count if self._context.has_masked_batches else 0
         has_postponed = False
-        for kind, group in _group_by_kind(offers, min_count).items():
+        for kind, group in _group_by_kind(_omit_duplicate_retries(offers), min_count).items():
             if self._tasks.epochs is not None and len(self._open) >= _MAX_COLLECTION_COUNT:
                 break
             if kind.needs_full_batch and len(group) < min_count:
@@ -238,6 +238,23 @@ class Collector:
         for holder, plan in zip(holders[1:], plans[1:], strict=True):
             start_collection_call(context, collection, holder, plan)
         return self._tasks.start_holder(plans[0]), holders
+
+
+def _omit_duplicate_retries(offers: Sequence[EntryOffer]) -> Sequence[EntryOffer]:
+    """Two copies of a disk can offer one entry. A batch takes only one of them, so both must not count towards it."""
+    is_retry = [bool(each.kind.needs_full_batch and each.kind.doubted_ids) for each in offers]
+    if not any(is_retry):
+        return offers
+    by_author_id: dict[int, list[EntryOffer]] = {}
+    kept = []
+    for has_doubts, offer in sorted(zip(is_retry, offers, strict=True), key=lambda each: each[0]):
+        author_ids = offer.manifest.list_author_ids()
+        rivals = (each for key in author_ids for each in by_author_id.get(key, ()))
+        if not (has_doubts and any(each.manifest.overlaps(offer.manifest) for each in rivals)):
+            kept.append(offer)
+            for key in author_ids:
+                by_author_id.setdefault(key, []).append(offer)
+    return kept
 
 
 def _group_by_kind(offers: Sequence[EntryOffer], min_count: int) -> dict[UploadKind, list[EntryOffer]]:

@@ -1,0 +1,18 @@
+# H346: ten fault seeds that nobody had traced
+
+**Found by.** The fault search. All ten replay at ab2b2f82, and were traced there.
+
+| Seeds | Symptom | Cause | Result |
+|---|---|---|---|
+| 304306, 9140067, 9140332 | With `hold`, the updates of a copy were never published. | Two copies of a disk offered one entry, and both counted towards a batch that had exactly the minimum. The aggregator took only one, so the batch failed, in every round. | Fixed: a retry that overlaps another offer waits for the next round. All three pass with only that change. |
+| 307388 | The swarm lacked a leaver's join. | The oracle required a joined model in a swarm that had since trained. | The oracle is fixed, and the seed passes. |
+| 306880 | The same | The join was an adoption, which changes no estimate, so the oracle took two disks behind a partition for its holders. Its only real holder was overwritten. | The same |
+| 304716 | With `hold`, a slow author's update was missing. | The 38 peers used up the oracle's markers in 7 rounds, and no further batch was filled. The update counts once they submit again. | A limit of the search |
+| 307764 | With `hold`, a peer was not current. | Its retried update had dropped out, and the search filled no batch for it. It counts once the others submit again. | [L347](L347-limits-of-destroyed-and-absent-disks.md) |
+| 306893, 307770, 9140273 | Peers were not current. | Nearly all blocks cross one public peer, which in the last two is slow. There, late heartbeats also open further accounts, up to 8 in a stripe. | Open, as [H1](H1-slow-convergence.md). No attempt was made. |
+
+**Wrong guess.** Neither seed that lacked a leaver's join was a lost handover, although [leaves did lose joins](H341-lost-departures.md).
+
+**Test.** `test_copies_that_offer_the_same_held_update_do_not_count_towards_its_batch` in `tests/protocol/test_copied_disks.py`.
+
+**Cost.** None.
