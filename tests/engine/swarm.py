@@ -120,11 +120,15 @@ class Node:
         self.engine.begin_handover(goal == "leave")
         self.run_batch()
 
+    def compute_mass(self, index):
+        """Return the estimate times its divisors. That of the updates also has authors whose joins have dropped out."""
+        state, total = self.state, self.state.accounts[index].compute_total()
+        weight, updates = to_float(state.get_weight_units(index)), state.divide_updates(index, total)
+        mass = state.compute_average(index) * np.float64(weight)
+        return mass + updates * to_float(total.header.compute_missing_weight()) if len(updates) else mass
+
     def get_coefficients(self):
-        masses = [
-            self.state.compute_average(index) * np.float64(to_float(self.state.get_weight_units(index)))
-            for index in range(len(self.state.stripes))
-        ]
+        masses = [self.compute_mass(index) for index in range(len(self.state.stripes))]
         count = self.swarm.marker_count
         return np.array([mass[:count] if len(mass) else np.zeros(count) for mass in masses])
 
