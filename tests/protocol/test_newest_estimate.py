@@ -184,13 +184,14 @@ def test_a_new_public_peer_adopts_the_newest_estimate_of_stale_phones_that_canno
 
 
 @for_each_mixing
-def test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone(mixing):
-    swarm = create_swarm("ab", mixing=mixing)
+def test_a_new_peer_adopts_a_stale_estimate_only_after_the_departure_timeout_of_the_only_other_phone(mixing):
+    swarm = create_swarm("ab", mixing=mixing, departure_timeout_s=1000.0)
     swarm.destroy_disk("b")
     restart_peer(swarm, "a")
     swarm.run_rounds(45)
     device = add_peer(swarm, "new", 7.0, seeds=["a"], adopt=True)
-    wait_until(swarm, lambda: not is_joining(device), 60)
+    assert not swarm.run_rounds(40, lambda: not is_joining(device))
+    wait_until(swarm, lambda: not is_joining(device), 20)
 
 
 @pytest.mark.parametrize(

@@ -306,8 +306,9 @@ def _wait_for_healed_swarm(swarm: Swarm, faults: FaultSchedule) -> int:
     else:
         swarm.add_peer(FIRST_SEED_NAME)
     holds_updates = _holds_updates(swarm)
-    # An adopter needs a peer that has joined, and a held batch needs authors that are not copies of one disk.
-    min_member_count = settings.min_aggregation_count if holds_updates else 1
+    # A stale member serves no adopter until it has met another. A held batch needs authors that are not copies.
+    has_adopter = any(not each.history.has_joined for each in swarm.list_running())
+    min_member_count = settings.min_aggregation_count if holds_updates else 1 + has_adopter
     while len({each.history.client for each in swarm.list_running() if each.history.has_joined}) < min_member_count:
         swarm.add_host(name := f"host{len(swarm.hosts)}", [FIRST_SEED_NAME])
         swarm.add_peer(name)
