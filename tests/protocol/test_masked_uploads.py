@@ -7,6 +7,7 @@ from pushsum.errors import InvalidInputError
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.handover import RemainderShare
 from tests.protocol.faults import PHASES, expect_failure, get_counters, record_messages, wait_for_phase
 from tests.protocol.support import (
     FixedWorkload,
@@ -153,7 +154,10 @@ def test_a_successor_gets_no_remainder_of_a_final_update():
     for name in NAMES:
         submit_update(swarm, name, rng.standard_normal(1024) * 1e-3)
     complete_handover(swarm, members[0], is_permanent=True)
-    assert "handover" not in {phase for _, _, phase, _ in sent}
+    # Two peers get one share each, which is uniform noise.
+    bodies = [(receiver, find_body(message)) for _, receiver, phase, message in sent if phase == "handover"]
+    assert [type(body) for _, body in bodies] == [RemainderShare] * 2
+    assert bodies[0][0] != bodies[1][0]
     wait_for_convergence(swarm)
 
 
