@@ -36,7 +36,7 @@ class SwarmSettings:
         40, "K: an update whose base is older than this is refused. Keep it above several slow-peer periods."
     )
     departure_timeout_s: float = _declare(
-        3600.0, "Seconds of silence after which an audit's departed weight is not provisional. It moves no weight."
+        3600.0, "Seconds of silence after which audits and adoptions stop waiting for a peer. It moves no weight."
     )
     # A limit keeps one faulty trainer from ruining the model for all peers. It is off because a safe value depends on
     # the model and the optimizer, and one that is too low refuses good updates. Set it once the norm of a normal update

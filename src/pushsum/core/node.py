@@ -48,8 +48,8 @@ from pushsum.upgrade.upgrade import Upgrade
 from pushsum.wire.messages import PeerDeparture
 from pushsum.wire.messages.connection import Stage
 
-# An hour by default.
-_IDLE_CLOCK_ROUNDS = 360
+# An idle peer saves its clock this often in K rounds.
+_IDLE_SAVE_COUNT = 4
 _logger = logging.getLogger(__name__)
 
 
@@ -290,10 +290,10 @@ class ShareNode:
         self._apply_event(Event.JOIN)
 
     def _save_clock_unless_idle(self) -> None:
-        """After a crash, an idle peer's estimate seems older than it is, as it may after any power loss."""
+        """After a crash, an idle peer's estimate seems a little older than it is, as after any power loss."""
         replica, clock = self.state.replica, self.clock
         versions = [each.heights for each in replica.accounts] + [each.heads for each in replica.progress]
-        is_due = clock.local_time >= self.state.clock.local_time + _IDLE_CLOCK_ROUNDS * clock.period_s
+        is_due = clock.local_time >= self.state.clock.local_time + clock.staleness_limit_s / _IDLE_SAVE_COUNT
         if is_due or versions != self._saved_versions:
             self._saved_versions = versions
             self.save_clock()

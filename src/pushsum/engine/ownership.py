@@ -188,7 +188,7 @@ class Ownership:
         term.step_writer.merge_branches()
         self._tidy_account(term.account_id)
         self.remainders.advance()
-        self._send_heartbeat(term.account_id)
+        self._send_heartbeat(term.account_id, situation)
         successor = (relief := self._choose_relief(situation, term)) or self._choose_successor(situation, term)
         # A slow owner's collections could take longer than their retries.
         is_urgent = successor is not None and situation.capability <= Capability.SLOW < successor.capability
@@ -274,7 +274,7 @@ class Ownership:
         else:
             # A new height orders the next heartbeat after those of an earlier run, whatever the swarm time is now.
             self._write_block(owned_ids[0])
-        self._send_heartbeat(self.owned_ids[0])
+        self._send_heartbeat(self.owned_ids[0], situation)
 
     def _open_account(self, account_id: int, situation: Situation) -> None:
         """The first account of a stripe starts with this peer's model, which equal joins then need not send."""
@@ -289,7 +289,7 @@ class Ownership:
         else:
             self._write_block(account_id, added=Sum(entry.header), lane=entry.lane, data=entry.data)
 
-    def _send_heartbeat(self, account_id: int) -> None:
+    def _send_heartbeat(self, account_id: int, situation: Situation) -> None:
         """Give the tracker a new heartbeat, once a round, for each block, and for each change of an epoch."""
         context, clock, heights = self._context, self._context.clock, self._replica.accounts.heights
         route = self._tracker.route
@@ -307,7 +307,7 @@ class Ownership:
         heartbeat = Heartbeat(account_id, heights[account_id], swarm_time, context.contact, epochs)
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
-            self._replica.record_goal(self._replica.version, clock.now)
+            self._replica.recency.record_own_heartbeat(is_alone=situation.is_alone)
         clock.schedule(self._heartbeat_at)
 
     def _settle_sum(self, collection: Collection, total: Sum) -> None:

@@ -59,5 +59,5 @@ def check_update_retained(core: ShareCore, receipt: Receipt) -> None:
 
 
 def describe_join_timeout(core: ShareCore, now: float) -> str:
-    goal = "the model of the swarm's generation" if core.state.download else "an estimate to adopt"
+    goal = "the model of the swarm's generation" if core.state.download else "an estimate to adopt that is current"
     return f"no peer sent {goal}: {describe_connectivity(core, now)}"

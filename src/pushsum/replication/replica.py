@@ -29,6 +29,7 @@ from pushsum.accounts.version import Version
 from pushsum.base.arrays import Float64Array
 from pushsum.errors import ProtocolError
 from pushsum.replication.link import Link
+from pushsum.replication.recency import Recency
 from pushsum.replication.recent_blocks import drop_joined_models
 from pushsum.replication.replica_server import ReplicaServer
 from pushsum.roster.context import Context
@@ -69,9 +70,7 @@ class Replica:
         self._requested_at, self._requested_at_bytes = -math.inf, 0
         # Whether the next request asks for whole accounts, because this peer's blocks are another branch.
         self._has_fork = False
-        # A neighbor's version at a heartbeat, and the time of that. The replica is as recent once it has reached it.
-        self._goal: tuple[Version, float] | None = None
-        self.synced_at: float | None = None
+        self.recency = Recency(context.clock, neighbors, stripe_index, self._find_unreached)
         # `Witnesses` sets the next three. The heights at this run's start, of accounts that may have grown unseen.
         self.unconfirmed_heights = self.accounts.heights
         # Whether those become usable within about a round.
@@ -101,11 +100,9 @@ class Replica:
     def is_catching_up(self) -> bool:
         return self._call is not None or bool(self._sources)
 
-    def record_goal(self, version: Version, sent_at: float) -> None:
-        """Note that a replica with `version` had all that the swarm had settled at the time `sent_at`."""
-        if self._goal is None or not self.is_catching_up:
-            self._goal = version, sent_at
-            self._check_goal()
+    @property
+    def synced_at(self) -> float | None:
+        return self.recency.synced_at
 
     def record_replicas(self, neighbor: Neighbor) -> None:
         """Note which of this peer's blocks `neighbor` has reported. It may stop right after saying so."""
@@ -167,7 +164,8 @@ class Replica:
                     call.contact.peer_id,
                     (self._context.clock.now - self._requested_at) * size_bytes / total_bytes,
                 )
-            self._check_goal()
+            self.recency.check_goals()
+        self.recency.advance()
         if self._compared != (
             inputs := (ref(self.accounts), ref(self.progress), self._neighbors.revisions[self._stripe.index])
         ):
@@ -348,8 +346,3 @@ class Replica:
         self._server.recent_divisors.add_block(previous, self.progress.branches[block.head.chain_id].header)
         self._server.recent_step_blocks.add_block((block.head.chain_id, block.head.height), block, data)
         self._release_joined_models()
-
-    def _check_goal(self) -> None:
-        if self._goal is not None and not self._find_unreached(self._goal[0]):
-            sent_at = self._goal[1]
-            self._goal, self.synced_at = None, sent_at if self.synced_at is None else max(self.synced_at, sent_at)

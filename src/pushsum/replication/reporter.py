@@ -93,19 +93,21 @@ class Reporter:
     def _apply_report(self, neighbor: Neighbor, report: NeighborReport) -> bool:
         context, connection, sender_id = self._context, neighbor.connection, neighbor.contact.peer_id
         context.clock.observe(report.swarm_time)
+        is_first, sync_times = neighbor.report is None, self._list_sync_times()
         # A failover waits for any report.
         is_repetition = self._neighbors.handle_report(neighbor, report) and all(each.route for each in self._trackers)
-        # A neighbor that cancels its leave reports no stripe again.
-        for replica in self._replicas:
-            replica.record_replicas(neighbor)
+        self._record_versions(neighbor)
         has_other_owner = False
         # Stale members that cannot reach each other have met once this peer is connected to several.
         is_witness = not report.profile.is_searching or self._neighbors.count_members() > 1
         for stripe in report.stripes:
             tracker, replica = self._trackers[stripe.stripe_index], self._replicas[stripe.stripe_index]
-            heartbeat, synced_at = stripe.heartbeat, -math.inf if replica.synced_at is None else replica.synced_at
-            own_account_id = tracker.route and tracker.route.heartbeat.account_id
-            has_other_owner |= own_account_id != (heartbeat and heartbeat.account_id)
+            heartbeat = stripe.heartbeat
+            own_account_id = tracker.route.heartbeat.account_id if tracker.route else None
+            account_id = heartbeat.account_id if heartbeat else None
+            has_other_owner |= own_account_id != account_id
+            if is_first:
+                replica.recency.record_first_report(neighbor, own_account_id, account_id)
             if heartbeat is None:
                 continue
             heartbeat = replace(heartbeat, owner=context.resolve_contact(heartbeat.owner, sender_id))
@@ -113,14 +115,26 @@ class Reporter:
             heights = merge_heights(stripe.version.heights, {heartbeat.account_id: heartbeat.height})
             goal = Version(heights, stripe.version.heads)
             if stripe.is_synced and is_witness:
-                replica.record_goal(goal, context.clock.now - stripe.heartbeat_age_s)
-                # The ages of one heartbeat differ by its time in transit.
-                is_repetition &= replica.synced_at is None or replica.synced_at < synced_at + context.clock.poll_s
+                sent_at = context.clock.now - stripe.heartbeat_age_s
+                replica.recency.record_heartbeat(goal, sent_at, is_catching_up=replica.is_catching_up)
             if (reported := self._reported.get(neighbor)) is not None:
                 reported.heartbeats[stripe.stripe_index] = heartbeat
         if has_other_owner and not report.is_partner and not self._neighbors.is_partner(neighbor):
             self._neighbors.add_partner(connection.contact)
-        return is_repetition
+        # The ages of one heartbeat differ by its time in transit.
+        times = zip(sync_times, self._list_sync_times(), strict=True)
+        return is_repetition and all(new <= old + context.clock.poll_s for old, new in times)
+
+    def _list_sync_times(self) -> list[float]:
+        return [-math.inf if (time := each.synced_at) is None else time for each in self._replicas]
+
+    def _record_versions(self, neighbor: Neighbor) -> None:
+        """Each report confirms the stripes that it omits."""
+        for index, version in neighbor.versions.items():
+            replica, route = self._replicas[index], self._trackers[index].route
+            replica.record_replicas(neighbor)
+            if route is None or route.next_hop_id == self._context.state.peer_id:
+                replica.recency.record_report(version, is_catching_up=replica.is_catching_up)
 
     def advance(self, profile: Profile, joins_digest: int) -> None:
         context, clock, linked = self._context, self._context.clock, self._neighbors.linked
@@ -222,7 +236,7 @@ class Reporter:
             return ReplicaReport(index, version, None, 0.0)
         age_s, is_synced = (
             round(self._context.clock.now - route.sent_at, 3),
-            self._replicas[index].synced_at is not None,
+            self._replicas[index].synced_at is not None and not self._replicas[index].recency.is_behind,
         )
         return ReplicaReport(index, version, route.heartbeat, age_s, is_synced)
 

@@ -1,8 +1,8 @@
 """Whether this peer is in touch with its swarm.
 
-An isolated owner renews its own heartbeats, which says nothing about what the others have settled. If a stale peer then
-meets only a new one, that would adopt the outdated estimate. So both first search for another member. That is needless
-once the swarm has trained, when no adoption moves the model, or if most weight has stopped in this peer's sight.
+If a stale peer meets only a new one, that would adopt the outdated estimate. So both search for another member, until
+the others have been silent for `departure_timeout_s`. That is needless if no adoption can move the model, as in a swarm
+that has only trained, or if most weight has stopped in this peer's sight.
 """
 
 from pushsum.accounts.joins import JoinId
@@ -11,7 +11,7 @@ from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbors
 from pushsum.wire.messages.collections import Capability
 
-_SEARCH_ROUNDS = 24
+_MIN_SEARCH_ROUNDS = 24
 _MAX_STOPPED_COUNT = 256
 
 
@@ -32,8 +32,10 @@ class Isolation:
 
     def advance(self, *, is_alone: bool) -> None:
         clock, state, reporting = self._context.clock, self._context.state, self._neighbors.list_reporting()
-        has_trained = any(each.branches for each in state.progress)
-        for neighbor in () if has_trained else reporting:
+        has_only_steps = any(each.branches for each in state.progress) and not any(
+            len(account.final.mass) for each in state.accounts for account in each.by_id.values()
+        )
+        for neighbor in () if has_only_steps else reporting:
             is_stopping = neighbor.capability is Capability.UNAVAILABLE
             join_id = state.joins.find_join_id(neighbor.contact.peer_id) if is_stopping or self._stopped_ids else None
             if join_id is not None and is_stopping:
@@ -43,7 +45,7 @@ class Isolation:
         if (
             not clock.is_stale
             or is_alone
-            or has_trained
+            or has_only_steps
             or self._neighbors.count_members()
             or self._knows_most_weight()
         ):
@@ -51,8 +53,11 @@ class Isolation:
             return
         if self._search_started_at is None and reporting:
             self._search_started_at = clock.now
-        started_at = self._search_started_at
-        self.is_searching = started_at is None or not clock.is_due(started_at + _SEARCH_ROUNDS * clock.period_s)
+        started_at, silence_s = self._search_started_at, clock.local_time - (clock.mixed_at or 0.0)
+        departed_at = clock.now - silence_s + self._context.settings.departure_timeout_s
+        self.is_searching = started_at is None or not clock.is_due(
+            max(started_at + _MIN_SEARCH_ROUNDS * clock.period_s, departed_at)
+        )
 
     def _knows_most_weight(self) -> bool:
         state = self._context.state
