@@ -160,7 +160,7 @@ class AuditReport:
     mismatches: tuple[str, ...]
     # Addresses or directories that could not be read.
     unreachable: tuple[str, ...]
-    # True if an unreachable peer was heard from within `departure_timeout_s`, so its weight may only be absent.
+    # True if a missing peer may have been heard from within `departure_timeout_s`, or some weight has no known join.
     is_provisional: bool
 
     @property

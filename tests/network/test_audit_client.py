@@ -54,6 +54,21 @@ def test_stopped_peer_is_unreachable_unless_its_directory_is_added(swarm, creden
         assert (report.peer_count, report.live_weight, report.unreachable) == (3, 7.0, ())
 
 
+def test_suspended_peer_is_provisional_also_after_its_neighbor_has_restarted(swarm, credentials_path, tmp_path):
+    credentials = load_credentials(credentials_path)
+    with run_peers(swarm, tmp_path, last_listen=None) as peers:
+        peer_id = peers[2].get_status().peer_id
+        peers[2].suspend()
+        report = audit_swarm(credentials, [peers[0].address])
+        assert (report.is_provisional, report.unreachable) == (True, (f"{peer_id} (not public)",))
+        peers[1].leave()
+        peers[0].close()
+        options = {"credentials": swarm.enroll_device(), "listen": "127.0.0.1:0", "seeds": []}
+        with Peer(tmp_path / "0", **options) as restarted:
+            report = audit_swarm(credentials, [restarted.address])
+        assert (report.is_provisional, report.live_weight, report.departed_weight) == (True, 1.0, 6.0)
+
+
 def test_peer_that_has_left_is_not_unreachable(swarm, credentials_path, tmp_path):
     with run_peers(swarm, tmp_path) as peers:
         peers[2].leave()

@@ -1,12 +1,15 @@
 """Any running peer knows every join, so an audit balances whichever peers are absent."""
 
 import itertools
+from dataclasses import replace
 
 import pytest
 
-from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
+from pushsum.core.audit import build_join_report
+from pushsum.network.audit_reports import compute_audit
+from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
 from tests.protocol.faults import audit_disks, for_each_mixing
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, wait_until
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, restart_peer, submit_update, wait_until
 
 
 def suspend_peer(swarm, name):
@@ -114,6 +117,24 @@ def test_a_leaver_loses_none_of_the_joins_that_only_it_has_seen():
     audit = check_audit(swarm)
     assert (audit.joined_weight, audit.live_weight) == (16, 3)
     assert_converges_to(swarm, 1.0)
+
+
+def test_an_audit_reports_excess_weight_beside_the_entries_of_absent_copies():
+    swarm = create_swarm("abc", stripe_count=1)
+    for _ in range(2):
+        swarm.restore_backup(swarm.take_backup("c"), "c").start()
+        submit_update(swarm, "c", 3.0)
+        wait_for_convergence(swarm)
+    swarm.devices["c"].stop()
+    report = build_join_report(swarm.devices["a"].state)
+    assert not compute_audit([replace(report, stripe_weights=(2 * report.stripe_weights[0],))]).is_balanced
+
+
+def test_an_audit_that_attributes_weight_to_an_unknown_join_is_provisional():
+    report = build_join_report(create_swarm("ab", stripe_count=1).devices["a"].state)
+    assert not compute_audit([report]).is_provisional
+    audit = compute_audit([replace(report, joins={report.join_id: report.joined_weight}, unknown_author_ids=("0",))])
+    assert (audit.joined_weight, audit.is_provisional) == (2, True)
 
 
 @pytest.mark.xfail(reason="known limit: no surviving disk has ever had the join", strict=True, raises=AssertionError)

@@ -13,6 +13,8 @@ from typing import TypeVar
 import xxhash
 
 from pushsum.accounts.joins import list_weight_units
+from pushsum.accounts.manifest import view_rows
+from pushsum.accounts.state import ReplicaState
 from pushsum.base.contacts import ContactReport, format_peer_id
 from pushsum.base.weights import to_float
 from pushsum.core.state import ShareState
@@ -54,7 +56,7 @@ class JoinReport:
     has_left: bool
     # By stripe index, the weight in the accounts and in the joins of earlier generations.
     stripe_weights: tuple[int, ...] = ()
-    # The authors of its accounts that `joins` lacks: copies of a directory, and peers whose join has yet to arrive.
+    # The authors that may have a join in its accounts, and that `joins` lacks.
     unknown_author_ids: tuple[str, ...] = ()
     # Identifies `joins`, also once `omit_known_joins` has emptied it.
     joins_digest: int = 0
@@ -64,6 +66,10 @@ class JoinReport:
     is_seed: bool = False
     # Empty unless the request has `should_list_devices`.
     devices: tuple[DeviceReport, ...] = ()
+    # The joins that have not left.
+    member_count: int = 0
+    # None for a stopped peer. A running one knows of no contact before its start.
+    uptime_s: float | None = None
 
 
 JOIN_REPORT_SERIALIZER: Serializer[JoinReport] = Serializer(JoinReport, max_header_size_bytes=16 * 2**20)
@@ -74,8 +80,6 @@ def build_join_report(
 ) -> JoinReport:
     replica = state.replica
     earlier_units = replica.join_totals.sum_earlier_weight(replica.generation_number)
-    manifests = {accounts.total.manifest for accounts in replica.accounts}
-    author_ids = {author_id for manifest in manifests for author_id in manifest.list_author_ids()}
     joins, joins_digest = _format_joins(tuple(list_weight_units(replica.joins)))
     return JoinReport(
         peer_id=format_peer_id(replica.peer_id),
@@ -86,10 +90,21 @@ def build_join_report(
         joins=joins,
         has_left=state.has_left,
         stripe_weights=tuple(earlier_units + accounts.total.weight_units for accounts in replica.accounts),
-        unknown_author_ids=tuple(map(format_peer_id, sorted(author_ids.difference(replica.joins)))),
+        unknown_author_ids=tuple(map(format_peer_id, _list_unknown_authors(replica))),
         joins_digest=joins_digest,
         has_upgraded=bool(state.upgrade.directory or state.upgrade.weights),
+        member_count=replica.join_totals.member_count,
     )
+
+
+def _list_unknown_authors(replica: ReplicaState) -> list[int]:
+    """A join has the label 0. So has an account's first remainder, which has no weight."""
+    author_ids: set[int] = set()
+    for manifest in {accounts.total.manifest for accounts in replica.accounts}:
+        rows = view_rows(manifest.touched.data)
+        author_ids.update(rows[rows[:, 1] == 0, 0].tolist())
+    account_ids = (key for accounts in replica.accounts for key in (*accounts.by_id, *accounts.absorbed_ids))
+    return sorted(author_ids.difference(replica.joins, replica.joins.list_peer_ids(), account_ids))
 
 
 @lru_cache(maxsize=4)
@@ -123,6 +138,7 @@ def compute_running_audit(reports: Mapping[K, JoinReport], later_reports: Mappin
     unrecorded_units = _measure_unrecorded_weight(reports.values(), joins)
     joined_units, departed_units = joined_units + unrecorded_units, departed_units + unrecorded_units
     averaged_units = max((min(each.stripe_weights, default=0) for each in audited), default=0)
+    has_stopped_peer = any(key not in later_reports and not report.has_left for key, report in reports.items())
     return AuditReport(
         peer_count=len(audited),
         joined_weight=to_float(joined_units),
@@ -132,8 +148,16 @@ def compute_running_audit(reports: Mapping[K, JoinReport], later_reports: Mappin
         weight_error=to_float(abs(joined_units - live_units - departed_units)),
         mismatches=(*mismatches.values(), *_list_excess_weights(reports.values(), joins)),
         unreachable=(),
-        is_provisional=any(key not in later_reports and not report.has_left for key, report in reports.items()),
+        is_provisional=has_stopped_peer or unrecorded_units > 0,
     )
+
+
+def may_have_forgotten_member(reports: Collection[JoinReport], departure_timeout_s: float) -> bool:
+    """Return whether `reports` lack a member, which one of their peers may have heard from just before its start."""
+    newest = max(reports, key=lambda each: (len(each.joins), -each.member_count))
+    live_ids = {each.join_id for each in reports if each.joined_weight and not each.has_left}
+    has_new_run = any(each.uptime_s is not None and each.uptime_s < departure_timeout_s for each in reports)
+    return has_new_run and newest.member_count > len(live_ids)
 
 
 def _measure_unrecorded_weight(reports: Collection[JoinReport], joins: Mapping[str, int]) -> int:

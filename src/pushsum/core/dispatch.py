@@ -117,7 +117,7 @@ class Dispatcher:
         self._node.peers.record_contact(connection.contact)
 
     def _handle_departure(self, connection: Connection, departure: messages.PeerDeparture) -> None:
-        self._node.peers.record_departure(connection.contact.peer_id)
+        self._node.peers.record_departure(connection.contact, has_left=departure.has_left)
         if departure.has_left:
             self._overlay.membership.remove_leaver(connection.contact)
         self._overlay.connections.close(connection, "it has left" if departure.has_left else "it has suspended")

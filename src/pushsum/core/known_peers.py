@@ -8,6 +8,7 @@ from pushsum.tensors.schema import TensorSchema
 from pushsum.wire.messages.connection import Stage
 
 _MAX_RECENT_PEER_COUNT = 64
+_MAX_FORMER_PEER_COUNT = 128
 # New peers wait for a trained swarm's model, so it must not be the first block, which may be on only one disk.
 _MIN_TRAINED_BLOCK_COUNT = 4
 
@@ -21,8 +22,10 @@ class KnownPeers:
         self.incarnation = 0
         # By peer id, those that have connected last in this run, and have not announced a departure.
         self._recent = BoundedDict[int, Contact](_MAX_RECENT_PEER_COUNT)
-        # The saved view. The overlay drops a contact that fails, but an audit must still call it provisional.
-        self._resumed = {each.peer_id: each for each in writer.state.contacts.view}
+        # The saved view, and peers that have suspended. The overlay drops them, but an audit must list them.
+        self._former = BoundedDict[int, Contact](_MAX_FORMER_PEER_COUNT)
+        for contact in writer.state.contacts.view:
+            self._former.put(contact.peer_id, contact)
 
     @property
     def schema(self) -> TensorSchema:
@@ -53,9 +56,11 @@ class KnownPeers:
     def record_contact(self, contact: Contact) -> None:
         self._recent.put(contact.peer_id, contact)
 
-    def record_departure(self, peer_id: int) -> None:
-        self._recent.pop(peer_id, None)
-        self._resumed.pop(peer_id, None)
+    def record_departure(self, contact: Contact, *, has_left: bool) -> None:
+        self._recent.pop(contact.peer_id, None)
+        self._former.pop(contact.peer_id, None)
+        if not has_left:
+            self._former.put(contact.peer_id, contact)
 
     def save_contacts(self, contacts: SavedContacts) -> None:
         """Sync each of the first few. A power loss could otherwise leave only the seeds, if nothing else syncs."""
@@ -69,8 +74,8 @@ class KnownPeers:
     def get_last_address(self, peer_id: int) -> str | None:
         return self._recent[peer_id].address if peer_id in self._recent else None
 
-    def list_resumed_contacts(self) -> list[Contact]:
-        return list(self._resumed.values())
+    def list_former_contacts(self) -> list[Contact]:
+        return list(self._former.values())
 
     def list_partners(self) -> list[Contact]:
         return list(reversed(self._recent.values()))

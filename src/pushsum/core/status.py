@@ -1,5 +1,7 @@
 """Read-only reports on a running peer: its status, and its part of an audit."""
 
+from dataclasses import replace
+
 from pushsum.accounts.labels import to_clock_label
 from pushsum.accounts.manifest import view_rows
 from pushsum.base.contacts import ContactReport, format_peer_id
@@ -13,7 +15,7 @@ from pushsum.wire.versions import PROTOCOL_VERSION
 def build_running_report(node: ShareNode) -> JoinReport:
     connections = node.overlay.connections
     known = (
-        *node.peers.list_resumed_contacts(),
+        *node.peers.list_former_contacts(),
         *node.overlay.membership.list_contacts(),
         *node.peers.list_partners(),
         *(each.contact for each in connections),
@@ -28,7 +30,7 @@ def build_running_report(node: ShareNode) -> JoinReport:
         )
         for peer_id, address in {each.peer_id: each.address for each in known}.items()
     )
-    return build_join_report(node.state, node.overlay.address, contacts)
+    return replace(build_join_report(node.state, node.overlay.address, contacts), uptime_s=connections.run_time_s)
 
 
 def list_devices(node: ShareNode) -> tuple[DeviceReport, ...]:
@@ -46,7 +48,8 @@ def list_devices(node: ShareNode) -> tuple[DeviceReport, ...]:
             float(join.step_weight),
             join.has_left,
             node.documents.is_name_revoked(join.name),
-            max(label_stops.get(join_id, 0), label_stops.get(join.peer_id, 0)),
+            # The labels of a later id start at 1.
+            max(label_stops.get(join_id, 0), label_stops.get(join.peer_id, 0) - 1),
         )
         for join_id, join in replica.joins.items()
     )

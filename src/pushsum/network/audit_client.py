@@ -12,7 +12,7 @@ from collections.abc import Iterable, Sequence
 from dataclasses import replace
 
 from pushsum.base.contacts import ContactReport
-from pushsum.core.audit import JoinReport, compute_running_audit
+from pushsum.core.audit import JoinReport, compute_running_audit, may_have_forgotten_member
 from pushsum.errors import PeerUnavailableError
 from pushsum.identity.credentials import Credentials
 from pushsum.network.addresses import parse_address
@@ -79,6 +79,7 @@ async def _audit_swarm(
     unreachable = {contact.address or f"{contact.peer_id} (not public)" for contact in absent}
     departure_timeout_s = client.get_settings().departure_timeout_s
     may_return = any(contact.silence_s < departure_timeout_s for contact in absent)
+    may_return |= may_have_forgotten_member((stopped | stable).values(), departure_timeout_s)
     return replace(
         audit,
         unreachable=tuple(sorted(unreachable | (reader.failures.keys() & seeds))),

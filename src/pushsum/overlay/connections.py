@@ -194,6 +194,10 @@ class Connections:
         """Return the connection to the relay of `tunnel`."""
         return self._by_id.get(ids[0]) if (ids := self._carrier_ids.get(tunnel.connection_id)) else None
 
+    @property
+    def run_time_s(self) -> float:
+        return self._clock.now - self._started_at
+
     def get_silence_s(self, peer_id: int) -> float:
         """Return the time since the last message of `peer_id`. That is not saved, so it is at most this run's time."""
         connection = self._by_peer_id.get(peer_id)
