@@ -1,9 +1,13 @@
 """An owner rounds blocks and keeps the remainder. A neighbor has a copy, and what both lose stays within a budget."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from pushsum.accounts.holdings import compute_holdings
+from pushsum.core.audit import build_join_report
+from pushsum.network.audit_reports import compute_audit
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
 from tests.protocol.faults import expect_failure
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, list_owners, restart_peer, wait_until
@@ -187,3 +191,22 @@ def test_a_tensor_that_shrinks_after_both_disks_are_destroyed_stays_within_the_t
     run.mass = 0.1 * run.mass
     run.swarm.run_rounds(30)
     assert run.measure_error() < 1e-3
+
+
+def test_a_leaver_passes_on_the_last_copy_of_a_remainder():
+    run = Run()
+    run.update_all()
+    owner = run.owner
+    (keeper,) = set(run.list_keepers()) - {owner}
+    complete_handover(run.swarm, keeper, is_permanent=True)
+    assert len(set(run.list_keepers()) - {owner}) == 1
+
+
+def test_an_audit_reports_excess_weight_after_rounded_blocks():
+    run = Run()
+    for _ in range(2):
+        run.update_all()
+    report = build_join_report(run.swarm.devices[run.owner].state)
+    assert compute_audit([report]).is_balanced
+    audit = compute_audit([replace(report, stripe_weights=(report.stripe_weights[0] + report.joined_weight,))])
+    assert (audit.is_balanced, audit.joined_weight, len(audit.mismatches)) == (False, 5, 1)

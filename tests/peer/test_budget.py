@@ -386,7 +386,8 @@ def test_the_reserve_follows_the_measured_cost_of_an_update(open_tracker, budget
     limits = {"duration_s": NIGHT_S, "network_bytes": 50e6, "download_bytes": 50e6, "is_paced": False}
     tracker, counters = open_tracker(**limits)
     receipts, engine = types.SimpleNamespace(count=0), types.SimpleNamespace(find_published_index=lambda count: count)
-    node = types.SimpleNamespace(state=types.SimpleNamespace(receipts=receipts), engine=engine, is_current=True)
+    state = types.SimpleNamespace(receipts=receipts, replica=types.SimpleNamespace(logs=[]))
+    node = types.SimpleNamespace(state=state, engine=engine, is_current=True)
     # Catching up is no part of an update's cost.
     counters["bytes_received"] = 8_000_000
     tracker.measure_updates(node)

@@ -18,7 +18,7 @@ from pushsum.wire import messages
 from pushsum.wire.messages.batches import MassRequest
 from pushsum.wire.messages.calls import CallReply, CallRequest
 from pushsum.wire.messages.catch_up import CatchUpRequest
-from pushsum.wire.messages.handover import RemainderCopy, SuccessorRequest
+from pushsum.wire.messages.handover import RemainderCopy, RemainderShare, SuccessorRequest
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm
 
@@ -64,6 +64,8 @@ class Recording:
             if isinstance(body, SuccessorRequest):
                 entries = zip(body.entries, payloads, strict=True)
                 return "successor", [self._decode_mass(index, data) for (index, _), data in entries]
+            if isinstance(body, RemainderShare):
+                return "successor", [self._decode_mass(index, data) for index, data in enumerate(payloads)]
             if isinstance(body, RemainderCopy):
                 return "keeper", [self._decode_mass(body.stripe_index, data) for data in payloads]
             assert not payloads, f"the recording does not read the payloads of a {type(body).__name__}"

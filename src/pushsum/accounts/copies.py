@@ -10,7 +10,9 @@ from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, create_zero_mass
 _MAX_MOVE_MEMBER_COUNT = 32
 
 
-def replace_peer_id(state: ReplicaState, peer_id: int, *, drops_remainder: bool, move_account_id: int) -> None:
+def replace_peer_id(
+    state: ReplicaState, peer_id: int, first_label: int, *, drops_remainder: bool, move_account_id: int
+) -> None:
     """See `records.PeerIdReplaced`."""
     old_id, was_forked = state.peer_id, state.is_forked
     state.move = _describe_move(state, move_account_id) if move_account_id else None
@@ -24,8 +26,10 @@ def replace_peer_id(state: ReplicaState, peer_id: int, *, drops_remainder: bool,
             doubted = replace(doubted.replace_unsealed_mass(create_zero_mass()), join_remainder=create_zero_mass())
         own_ids = [each.entry_id for each in log.entries if each.has_update and each.entry_id.author_id == old_id]
         copied_id = own_ids[-1] if own_ids and not was_forked else log.copied_id
-        next_label = int(log.unsealed_indexes is not None)
-        state.logs[index] = replace(doubted, sealed_label=0, next_label=next_label, gap_start=None, copied_id=copied_id)
+        next_label = first_label + int(log.unsealed_indexes is not None)
+        state.logs[index] = replace(
+            doubted, sealed_label=first_label, next_label=next_label, gap_start=None, copied_id=copied_id
+        )
         state.logs[index] = state.logs[index].clear_copy_doubts(state.accounts[index].final_header.manifest)
         state.step_logs[index] = replace(state.step_logs[index], issued_label=0, remainder=create_zero_mass())
 

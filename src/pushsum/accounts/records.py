@@ -119,6 +119,17 @@ class RemainderSaved:
 
 
 @dataclass(frozen=True, slots=True)
+class RemainderAdded:
+    """Adds `factor` times the mass in `data`, a share of a leaver's rounding remainder, to this peer's."""
+
+    stripe_index: int
+    data: bytes
+    factor: float
+    # False if it is only the remainder of a joined model.
+    has_update: bool
+
+
+@dataclass(frozen=True, slots=True)
 class BlockReplicated:
     """Another disk has the block of `AuthorLog.unreplicated[account_id]`."""
 
@@ -154,6 +165,8 @@ class PeerIdReplaced:
     drops_remainder: bool = False
     # `PossibleMove.account_id`, or 0 if the original may have been running.
     move_account_id: int = 0
+    # 1 if the disk has joined, so that an audit takes no entry of `peer_id` for a join.
+    first_label: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -264,6 +277,7 @@ ReplicaRecord = (
     | AccountRenamed
     | JoinSharingChanged
     | MoveDecided
+    | RemainderAdded
 )
 
 
@@ -299,6 +313,10 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             _set_accounts(state, index, accounts)
         case RemainderSaved(index, block_id, data):
             state.logs[index] = state.logs[index].add_remainder(block_id, data, state.accounts[index].remainders)
+        case RemainderAdded(index, data, factor, has_update):
+            log, share = state.logs[index], decode_mass(data, state.stripes[index].bounds)
+            log = log.replace_unsealed_mass(add_masses(log.unsealed_mass, factor * share))
+            state.logs[index] = replace(log, has_had_update=log.has_had_update or has_update)
         case BlockReplicated(index, account_id):
             state.logs[index] = state.logs[index].mark_replicated({account_id})
         case AccountInstalled(index, header, masses):
@@ -312,8 +330,10 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             state.merge_joins(decode_joins(data))
         case WitnessWaitChanged(wait):
             state.witness_wait = wait
-        case PeerIdReplaced(peer_id, drops_remainder, move_account_id):
-            replace_peer_id(state, peer_id, drops_remainder=drops_remainder, move_account_id=move_account_id)
+        case PeerIdReplaced(peer_id, drops_remainder, move_account_id, first_label):
+            replace_peer_id(
+                state, peer_id, first_label, drops_remainder=drops_remainder, move_account_id=move_account_id
+            )
         case MoveDecided():
             state.move = None
         case GenerationStarted(number, schema, model):

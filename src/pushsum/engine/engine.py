@@ -64,7 +64,7 @@ from pushsum.tensors.arithmetic import convert_to_estimate
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.catch_up import CatchUpRequest
 from pushsum.wire.messages.collections import Capability
-from pushsum.wire.messages.handover import OwnershipRequest, RemainderCopy, SuccessorRequest
+from pushsum.wire.messages.handover import OwnershipRequest, RemainderCopy, RemainderShare, SuccessorRequest
 from pushsum.wire.messages.offers import Offerer, OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
 from pushsum.wire.messages.reports import JoinDigestsRequest, JoinList, JoinsRequest, NeighborReport, Profile, Renewal
@@ -114,7 +114,11 @@ class Engine:
         self._needs_gap = peer_id == state.peer_id
         if peer_id != state.peer_id:
             move_account_id = 1 + rng.getrandbits(40) if may_be_moved and not state.is_forked else 0
-            context.save_record(PeerIdReplaced(peer_id, drops_remainder=True, move_account_id=move_account_id))
+            context.save_record(
+                PeerIdReplaced(
+                    peer_id, drops_remainder=True, move_account_id=move_account_id, first_label=int(state.has_joined)
+                )
+            )
         self._context = context
         self._has_no_contacts = is_alone
         self._min_label = get_clock_label(wall_time)
@@ -513,14 +517,16 @@ class Engine:
                     request.refuse()
                 else:
                     self._mixer.handle_request(request, body, is_slow=self.is_slow)
+            case RemainderCopy() if self._handover.goal is Goal.LEAVE:
+                request.refuse()
             case RemainderCopy():
                 self._stripes[body.stripe_index].ownership.remainders.handle_request(request, body)
             case TrainerList():
                 self._stripes[body.stripe_index].ownership.handle_trainer_list(request, body)
             case OwnershipRequest():
                 self._handover.handle_ownership_request(request, body.stripe_index)
-            case SuccessorRequest():
-                self._handover.handle_successor_request(request, body)
+            case SuccessorRequest() | RemainderShare():
+                self._handover.handle_leaver_request(request, body)
             case _:
                 raise ProtocolError(f"{type(body).__name__} is not a request")
 
@@ -534,6 +540,7 @@ class Engine:
         return Capability.BUDGETED if self._activity.has_budget else Capability.REACHABLE
 
     def _find_sync_time(self) -> float | None:
-        """Return the time up to which every stripe has what the swarm had settled, or None before all have any."""
-        times = [each.replica.synced_at for each in self._stripes if each.replica.synced_at is not None]
-        return min(times) if len(times) == len(self._stripes) else None
+        """Return the time up to which every stripe has what the swarm had settled, or None if that is unknown."""
+        times = [each.replica.synced_at for each in self._stripes if not each.replica.recency.is_behind]
+        known = [each for each in times if each is not None and each > -math.inf]
+        return min(known) if len(known) == len(self._stripes) else None

@@ -6,13 +6,14 @@ with `succession.py`.
 
 import enum
 
+from pushsum.engine.remainder_handover import accept_remainder_share
 from pushsum.engine.stripe import StripeInstance
 from pushsum.engine.succession import Succession, accept_succession
 from pushsum.roster.context import Context
 from pushsum.roster.join_gossip import JoinGossip
 from pushsum.roster.neighbors import Neighbors
 from pushsum.rpc.calls import Request
-from pushsum.wire.messages.handover import Confirmation, SuccessorRequest
+from pushsum.wire.messages.handover import Confirmation, RemainderShare, SuccessorRequest
 from pushsum.wire.messages.shares import CallBody
 
 
@@ -51,9 +52,11 @@ class Handover:
         self._expected_until[stripe_index] = context.clock.now + context.connections.timeouts.request_s
         request.send_reply(Confirmation())
 
-    def handle_successor_request(self, request: Request[CallBody], body: SuccessorRequest) -> None:
+    def handle_leaver_request(self, request: Request[CallBody], body: SuccessorRequest | RemainderShare) -> None:
         if self.goal is not Goal.RUN or not self._context.state.has_joined:
             request.refuse()
+        elif isinstance(body, RemainderShare):
+            accept_remainder_share(self._context, request, body)
         else:
             accept_succession(self._context, self._joins, request, body)
 

@@ -2,6 +2,7 @@
 
 | State of the leaver | Before `leave` returns |
 |---|---|
+| Its rounding remainders | Neighbors have saved them; see `remainder_handover.py`. |
 | Its replica | Two neighbors have reported it, or the only one. One of them is the *successor*. |
 | Blocks that it has fetched since | A neighbor has reported them. |
 | Its entries that are not final | The successor has saved them. |
@@ -18,6 +19,7 @@ from pushsum.accounts.joins import JoinMap, encode_joins
 from pushsum.accounts.records import EntryAdded, SlotsAdded
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID
 from pushsum.accounts.version import Version
+from pushsum.engine.remainder_handover import RemainderHandover
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
@@ -41,6 +43,7 @@ class Succession:
         self._neighbors = neighbors
         self._joins = joins
         self._stripes = stripes
+        self._remainders = RemainderHandover(context, neighbors)
         # The request for the digests of the successor's joins, and then the `SuccessorRequest`.
         self._digest_call: Call[CallBody] | None = None
         self._call: Call[CallBody] | None = None
@@ -51,19 +54,21 @@ class Succession:
         self._retry_at = -math.inf
 
     def cancel(self) -> None:
+        self._remainders.cancel()
         for call in filter(None, (self._digest_call, self._call)):
             call.cancel()
 
     def advance(self, *, is_ready: bool) -> None:
         """`is_ready` is whether the peer's updates are published, and it owns no account."""
         clock = self._context.clock
+        self._remainders.advance(is_ready=is_ready)
         if any(each and each.is_finished and each.reply is None for each in (self._digest_call, self._call)):
             self._digest_call, self._call, self._retry_at = None, None, clock.now + clock.failure_retry_s
         if self._call is not None or not (is_ready and clock.is_due(self._retry_at)):
             self._required_versions = []
             return
         self._update_required_versions()
-        if not (candidates := self._list_candidates()):
+        if self._remainders.is_waiting or not (candidates := self._list_candidates()):
             return
         if self._digest_call is None:
             self._choose_successor(candidates)
@@ -71,6 +76,8 @@ class Succession:
             self._handle_digests(self._digest_call, candidates)
 
     def find_blocker(self) -> str | None:
+        if self._remainders.is_waiting and self._neighbors.list_available():
+            return "too few running peers have saved its rounding remainders"
         if self._call is None or self._call.reply is None:
             if self._required_versions and self._neighbors.list_available() and not self._list_candidates():
                 return "too few running peers have saved all blocks that it has"

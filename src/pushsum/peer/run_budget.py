@@ -57,10 +57,12 @@ class _Costs:
     minimum: float
     # Kept for the next opening, which seals the updates that were not yet uploaded. No handover may spend it.
     opening: float = 0
+    # Added to the reserve of a peer with a rounding remainder, whose two shares a leave sends.
+    remainder: float = 0
 
 
 _COSTS = {
-    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8),
+    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8, remainder=2.1),
     "download_bytes": _Costs(burst=8, reserve=2, margin=0.25, minimum=8),
     # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
     "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, opening=8.5),
@@ -160,6 +162,7 @@ class _Account:
         read_spent_bytes: Callable[[], int],
         opening_bytes: float,
         update_bytes: int,
+        remainder_bytes: float,
     ) -> None:
         self._limit_bytes = int(limit_bytes)
         self._read_spent_bytes = read_spent_bytes
@@ -174,7 +177,7 @@ class _Account:
         if available_bytes - kept_bytes < costs.minimum * scale:
             kept_bytes = 0
         self._margin_bytes += kept_bytes
-        reserve_bytes = min(reserve_bytes, _MAX_RESERVE_FRACTION * (available_bytes - kept_bytes))
+        reserve_bytes = min(reserve_bytes, _MAX_RESERVE_FRACTION * (available_bytes - kept_bytes)) + remainder_bytes
         self._max_overdraft_bytes = self._burst_bytes + reserve_bytes
         self.releasable_bytes = self._limit_bytes - reserve_bytes - kept_bytes
         self._initial_bytes = min(self.releasable_bytes, opening_bytes + self._burst_bytes)
@@ -215,6 +218,7 @@ class BudgetSchedule:
         now: float,
         usage: BudgetUsage | None = None,
         read_received_bytes: Callable[[], int] = lambda: 0,
+        has_remainder: bool = False,
     ) -> None:
         scale, usage = _compute_cost_scale(schema, settings), usage or BudgetUsage(budget.duration_s)
         self._accounts = {
@@ -226,6 +230,7 @@ class BudgetSchedule:
                 read_spent_bytes,
                 opening_bytes if budget.is_paced else math.inf,
                 update_bytes,
+                has_remainder * _COSTS[name].remainder * schema.size,
             )
             for name, read_spent_bytes, opening_bytes, update_bytes in (
                 ("network_bytes", read_sent_bytes, 0, usage.update_sent_bytes),

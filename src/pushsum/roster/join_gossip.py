@@ -13,7 +13,7 @@ from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
 from pushsum.roster.limit_checks import check_joins
 from pushsum.roster.neighbors import Neighbors
-from pushsum.rpc.calls import Call, Request, RequestState
+from pushsum.rpc.calls import Call, CallState, Request, RequestState
 from pushsum.wire.messages.handover import Confirmation
 from pushsum.wire.messages.reports import JoinDigestsRequest, JoinList, JoinsRequest
 from pushsum.wire.messages.shares import CallBody
@@ -140,15 +140,25 @@ class JoinGossip:
         self._context.save_record(JoinsMerged(b""))
 
     def advance(self) -> None:
-        context, state = self._context, self._context.state
         self._advance_repair()
-        if state.has_joined and self.copy_count < _COPY_COUNT:
-            self._copies = {key: call for key, call in self._copies.items() if call.reply or not call.is_finished}
-            for neighbor in (each for each in self._neighbors.linked if not each.is_leaving):
-                if len(self._copies) < _COPY_COUNT and neighbor.contact.peer_id not in self._copies:
-                    request = JoinsRequest(b"", encode_joins({state.join_id: state.joins[state.join_id]}))
-                    self._copies[neighbor.contact.peer_id] = context.calls.start_call(neighbor.contact, request)
+        if self._context.state.has_joined and self.copy_count < _COPY_COUNT:
+            self._send_copies()
         self._flood.advance(self.digest)
+
+    def _send_copies(self) -> None:
+        """A neighbor that has refused the join is asked again only if it was leaving."""
+        state, linked = self._context.state, self._neighbors.linked
+        leaving_ids = {each.contact.peer_id for each in linked if each.is_leaving}
+        self._copies = {
+            key: call
+            for key, call in self._copies.items()
+            if call.state is not CallState.FAILED and key not in leaving_ids
+        }
+        missing_count = _COPY_COUNT - sum(call.state is not CallState.REFUSED for call in self._copies.values())
+        contacts = [each.contact for each in linked if not (each.is_leaving or each.contact.peer_id in self._copies)]
+        for contact in contacts[: max(0, missing_count)]:
+            request = JoinsRequest(b"", encode_joins({state.join_id: state.joins[state.join_id]}))
+            self._copies[contact.peer_id] = self._context.calls.start_call(contact, request)
 
     def _check_own_name(self) -> None:
         """Send the own join again if it has the revoked name of a copy, under which all others mark it as left."""

@@ -8,7 +8,7 @@ from pushsum.pairs.share import PAYLOAD_COUNT
 from pushsum.wire.messages import Message, PieceCall, shares
 from pushsum.wire.messages.batches import MassRequest
 from pushsum.wire.messages.calls import CallReply, CallRequest, ChunkReply, InlinePayload
-from pushsum.wire.messages.handover import SuccessorRequest
+from pushsum.wire.messages.handover import RemainderShare, SuccessorRequest
 from pushsum.wire.messages.pairs import PairHalves, ProxyRequest
 from pushsum.wire.messages.reports import JoinDigestsRequest, JoinsRequest
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
@@ -27,6 +27,7 @@ _PAYLOAD_KINDS: dict[type, str] = {
     JoinsRequest: "control",
     JoinDigestsRequest: "control",
     SuccessorRequest: "handover",
+    RemainderShare: "handover",
 }
 _MAX_REMEMBERED_COUNT = 200_000
 

@@ -31,5 +31,13 @@ class RemainderCopy:
 
 
 @dataclass(frozen=True, slots=True)
+class RemainderShare:
+    """Asks the receiver to add the payloads, one for each stripe, to its rounding remainders."""
+
+    # False if the sender has only rounded a joined model.
+    has_update: bool
+
+
+@dataclass(frozen=True, slots=True)
 class Confirmation:
     """A reply that has only its payloads, if any."""

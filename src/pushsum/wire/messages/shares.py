@@ -3,7 +3,13 @@
 from pushsum.wire.messages.batches import MassRequest, MemberReply, MemberRequest
 from pushsum.wire.messages.calls import CallMessage
 from pushsum.wire.messages.catch_up import CatchUpReply, CatchUpRequest
-from pushsum.wire.messages.handover import Confirmation, OwnershipRequest, RemainderCopy, SuccessorRequest
+from pushsum.wire.messages.handover import (
+    Confirmation,
+    OwnershipRequest,
+    RemainderCopy,
+    RemainderShare,
+    SuccessorRequest,
+)
 from pushsum.wire.messages.metrics import MetricSumsRequest
 from pushsum.wire.messages.offers import OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
@@ -32,4 +38,5 @@ CallBody = (
     | RemainderCopy
     | TrainerList
     | JoinDigestsRequest
+    | RemainderShare
 )
