@@ -40,3 +40,7 @@ An unread one then goes to every former member, which can read it.
 **Later fix.** [Labelled shares](../labelled-shares.md) close a part of it. The update is still lost if the owner returns with another update of the
 same retried batch. See `test_uploads_that_the_owner_never_read_count_once_during_its_return` in `tests/protocol/test_owner_return.py`.
 A tentative sum for each first attempt would narrow that. It was rejected without a build, since each sleeper that returns with an old upload would then cost every peer a stripe.
+
+**No complete fix exists while batches are masked.** Let the returning owner have the sum `x + z`, and the retry be `x + y`. If the disks of `x` and `y` are both destroyed, those two sums
+are all that remains, and `x + y + z` is no combination of them. Storing `y` alone on a second disk would unmask it. If the author of `x` survives, it could keep `x` after that is final, and
+upload `-x` to rescue `y`. That was not built: it would have to keep every retried entry until the retry is decided, and the difference shows `y` whenever the batch had only those two retries.

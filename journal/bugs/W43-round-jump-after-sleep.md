@@ -17,3 +17,6 @@ Going back is unsafe for peers that have mixed: their saved doubts and forwarded
 **Test.** `tests/protocol/test_round_period.py`.
 
 **Cost.** The sleeper's own `swarm_round_index` goes back. One more kind of record.
+
+**With labelled shares** the argument holds for other state: heartbeats of one height and the ids of accounts are ordered by swarm time, so a side that went back would
+ignore its owners until it had caught up with its own past. No new attempt was made. The jump moves no mass.

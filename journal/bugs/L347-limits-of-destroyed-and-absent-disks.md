@@ -1,0 +1,14 @@
+# L347: limits of destroyed and absent disks (open)
+
+**Found by.** A language model's list of the limits that the docs state. Each has an argument here, and none had an attempt.
+
+| Limit | Why it stays |
+|---|---|
+| A destroyed disk loses its acknowledged updates that were not final, or leaves them in some stripes. The same goes for its join, whose weight is then missing from the divisor. | An update is acknowledged offline too, and is then on one disk. Each stripe goes to another owner, and some message is the last before the loss. Removing the published stripes would need their values, which are masked. |
+| An update that was retried past an absent owner is not final until that returns. | The owner may have settled the first upload. Making the retry final would count it twice in that run, and the other peers see the same in both. |
+| With `hold`, its author is not current once the retry has dropped out, until a full batch publishes it. | Its estimate really lacks an update that it had, and sending that alone is what `hold` forbids. |
+| A retried join can drop out, and its model is then missing until its author returns. | It is [L102](L102-return-erases-unread-upload.md) for a join: outside the void sum, the model is only on the stopped disk. Its weight stays in the divisor of the updates on purpose, since they would otherwise be magnified. |
+| A generation whose only disk is lost stays pending. | The status is true: a signed generation exists, and its holder may only be asleep. The peers keep averaging and accept updates. |
+| In pairs, a block is off by about 1e-6 of its entries, and an update counts in part until its author returns. | Each halving needs one more bit to stay exact, and the errors of rounded halves are in shares that anyone may drop. A lost half lowers one author's fraction, and only that author has the rest. This is a trade of bytes, not a proof. |
+
+**Test.** `tests/protocol/test_open_limits.py`, whose tests are expected to fail. `tests/protocol/test_tentative_joins.py` and `tests/protocol/test_stopped_owner.py` check the states after a retry has dropped out.

@@ -1,0 +1,102 @@
+"""Limits of waiting, leaving and being current that no fix is known for. journal/bugs has the argument for each."""
+
+import numpy as np
+import pytest
+
+from pushsum.testing.simulator.swarm_checks import measure_worst_errors, wait_for_convergence
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages import PieceCall
+from pushsum.wire.messages.handover import RemainderShare
+from tests.protocol.faults import drop_messages, expect_failure, get_value, set_owner, wait_for_phase
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, submit_update, wait_until
+
+
+@expect_failure("L347: the update is on no other disk")
+def test_an_acknowledged_update_survives_the_loss_of_its_disk():
+    swarm = create_swarm("abc")
+    submit_update(swarm, "c", 3.0)
+    swarm.destroy_disk("c")
+    swarm.run_rounds(10)
+    assert get_value(swarm, "a") == pytest.approx(2.0)
+
+
+@expect_failure("L347: nobody can tell whether the destroyed owner has settled the first upload")
+def test_an_update_that_was_retried_past_a_destroyed_owner_becomes_final():
+    swarm = create_swarm("abc", stripe_count=1)
+    set_owner(swarm, "a")
+    receipt = submit_update(swarm, "c", 3.0)
+    wait_for_phase(swarm, "upload", is_lost=True)
+    swarm.destroy_disk("a")
+    swarm.run_rounds(30)
+    assert swarm.devices["c"].get_receipt(receipt.update_id).is_final
+
+
+@expect_failure("W344: two members cannot tell a partition from the end of all others")
+def test_two_peers_that_reach_only_each_other_are_not_current_with_an_old_estimate():
+    swarm = create_swarm("abcd", staleness_limit_rounds=6)
+    swarm.network.set_partition("ab")
+    submit_update(swarm, "c", 4.0)
+    swarm.run_rounds(20)
+    assert not swarm.devices["a"].get_status().is_current
+
+
+@expect_failure("W344: new disks cannot tell a sleeping swarm from a new one")
+def test_new_seeds_do_not_serve_the_initial_model_while_the_swarm_sleeps():
+    swarm = create_swarm("ab")
+    phone = add_peer(swarm, "phone", is_dial_only=True)
+    submit_update(swarm, "phone", 3.0)
+    wait_for_convergence(swarm)
+    phone.stop()
+    for name in "ab":
+        swarm.destroy_disk(name)
+    for name in "ab":
+        add_peer(swarm, name, adopt=True)
+    swarm.run_rounds(10)
+    assert not swarm.devices["b"].get_status().is_current
+
+
+@expect_failure("L347: the peers cannot tell a destroyed publisher from a sleeping one")
+def test_a_generation_whose_only_disk_is_lost_does_not_stay_pending():
+    swarm = create_swarm("abc")
+    drop_messages(swarm, PieceCall)
+    swarm.publish_generation("a")
+    swarm.run_rounds(2)
+    swarm.destroy_disk("a")
+    swarm.run_rounds(30)
+    assert swarm.devices["b"].get_status().pending_generation is None
+
+
+def measure_error_after_cancelling(factor, interrupt=lambda swarm: None, **settings):
+    """Return the worst error after updates that are `factor` times the model, and cancel each other."""
+    rng = np.random.default_rng(0)
+    swarm = create_swarm("abcd", workload=FixedWorkload({"w": rng.normal(size=(16, 128))}), **settings)
+    updates = factor * rng.normal(size=(3, 16, 128))
+    for name, update in zip("abc", updates, strict=True):
+        swarm.submit_update(name, {"w": update})
+    swarm.run_rounds(10)
+    interrupt(swarm)
+    swarm.submit_update("d", {"w": -updates.sum(axis=0)})
+    swarm.run_rounds(30)
+    return max(measure_worst_errors(swarm))
+
+
+@expect_failure("L347: the halves of an epoch are rounded, and nobody keeps the error")
+def test_in_pairs_updates_that_cancel_each_other_leave_no_error():
+    assert measure_error_after_cancelling(1e6, mixing="pairs") < 1e-3
+
+
+@expect_failure("W342: a share of a remainder has no label")
+def test_a_share_of_a_remainder_counts_once_although_its_leaver_is_killed_before_the_confirmation():
+    def kill_and_repeat_leave(swarm):
+        def kill_leaver(sender, receiver, message):
+            if isinstance(find_body(message), RemainderShare):
+                swarm.scheduler.call_later(0.04, swarm.devices["a"].stop)
+                swarm.network.intercept = None
+            return message
+
+        swarm.network.intercept = kill_leaver
+        swarm.devices["a"].hand_over(is_permanent=True)
+        wait_until(swarm, lambda: swarm.devices["a"].node is None)
+        swarm.devices["a"].start()
+
+    assert measure_error_after_cancelling(400, kill_and_repeat_leave) < 1e-3
