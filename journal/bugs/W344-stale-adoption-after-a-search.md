@@ -15,6 +15,7 @@ When the member did meet another, it vouched for its old estimate until its down
 |---|---|
 | Two members reach only each other, and are current. | All others have been uninstalled, or sleep, as nine tenths of a fleet do. |
 | A member has been cut off for longer than `departure_timeout_s`, and serves new peers. | The same. Refusing forever would end a swarm whose only other member was a test phone. |
+| A sleeper learns from a dedicated seed that every member that it knew is revoked, and is current until it reaches a newer one. | It is the last member. |
 | All seeds get empty disks while the phones sleep, and serve the initial model as current. | The first day of the swarm. Replace one seed at a time, or use dedicated seeds, which serve no estimate. |
 
 **Test.** `test_new_peers_adopt_nothing_from_a_stale_seed_before_it_has_caught_up` in `tests/protocol/test_recency.py`. `tests/protocol/test_open_limits.py` has the first and the last open case.

@@ -38,6 +38,21 @@ def read_values(swarm, name):
     return swarm.devices[name].get_estimate().tensors["w"]
 
 
+def test_authors_send_their_remainders_once_a_step_has_shrunk_the_tensor():
+    rng = np.random.default_rng(0)
+    model, updates = rng.integers(-32, 33, (64, 64)) / 16, 0.01 * rng.standard_normal((4, 64, 64))
+    swarm = create_swarm("abcd", workload=FixedWorkload({"w": model}))
+    swarm.submit_update("a", {"w": 0 * model}, as_step=True)
+    swarm.run_rounds(3)
+    for name, update in zip("abcd", updates, strict=True):
+        swarm.submit_update(name, {"w": update})
+    swarm.run_rounds(10)
+    swarm.submit_update("a", {"w": -model}, as_step=True)
+    swarm.run_rounds(8)
+    target = updates.mean(axis=0)
+    assert np.linalg.norm(read_values(swarm, "b") - target) < 1e-3 * np.linalg.norm(target)
+
+
 @MODES
 @pytest.mark.parametrize("as_step", [False, True])
 def test_a_light_peer_has_its_whole_update_once_that_is_published(settings, as_step):

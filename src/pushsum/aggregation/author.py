@@ -13,6 +13,7 @@ import numpy as np
 
 from pushsum.accounts.account import AccountSet
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange
+from pushsum.accounts.branches import Progress
 from pushsum.accounts.grid import (
     compute_part_steps,
     compute_steps,
@@ -129,6 +130,7 @@ class Author:
         self._offered_at = context.clock.now
         # The replica against which the rounding remainder was last checked.
         self._checked_accounts: AccountSet | None = None
+        self._checked_progress: ref[Progress] | None = None
         self._resumed_ids = self.log.list_entry_ids()
         # When the joined model was last not in doubt about a silent account.
         self._undoubted_at = context.clock.now
@@ -165,6 +167,8 @@ class Author:
             return None
         if accounts is not self._checked_accounts:
             self._check_replica(accounts)
+        elif ref(self._replica.progress) != self._checked_progress:
+            self._check_remainder()
         if self._may_be_sent_elsewhere(route.heartbeat.account_id):
             if self._replica.is_release_pending:
                 return None
@@ -311,6 +315,11 @@ class Author:
         ):
             # A copy of this disk has sent some of them. Only an entry can be found in its sum, or replace that.
             seal_entry(context, self._stripe.index)
+        self._check_remainder()
+
+    def _check_remainder(self) -> None:
+        """Seal the rounding remainder if updates or steps have shrunk a tensor so far that it is too large."""
+        context, self._checked_progress = self._context, ref(self._replica.progress)
         tolerance = context.settings.agreement_tolerance
         if not self.has_uncounted_mass and has_excess_remainder(context.state, self._stripe.index, tolerance):
             context.counters["remainders_sealed"] += 1
