@@ -1,3 +1,5 @@
+import random
+
 import numpy as np
 import pytest
 import xxhash
@@ -82,7 +84,7 @@ def test_row_counts_follow_the_mass_and_are_not_coarsened():
     counts, values = np.arange(len(layout.sizes)) % 9.0, np.arange(plain.bounds[-1]) % 41 - 20.0
     assert projector.bounds == (*plain.bounds, plain.bounds[-1] + len(counts))
     assert np.array_equal(projector.expand_mass(np.r_[values, counts]), plain.expand_mass(values))
-    projection, coarse_values = projector.coarsen_sum(np.r_[values, counts], 0.25)
+    projection, coarse_values = projector.coarsen_sum(np.r_[values, counts], 0.25, random.Random(0))
     assert np.array_equal(Projector(projection, layout).compute_row_weights(coarse_values), 3 * counts)
     assert plain.compute_row_weights(values) is None
 

@@ -49,6 +49,9 @@ class Training:
         row_indexes = np.minimum(self.rng.zipf(1.3, 200), ROW_COUNT) * 997 % ROW_COUNT
         np.add.at(delta[TABLE].reshape(-1, 64), row_indexes, self.rng.normal(size=(200, 64)) * scale)
         delta[TABLE.stop :] = self.rng.normal(size=SCHEMA.size - TABLE.stop) * scale
+        self.save_step(node, delta, compress=compress, step_weight=step_weight)
+
+    def save_step(self, node, delta, *, compress=True, step_weight=1.0):
         node.clock.set_time(self.swarm.now)
         node.step_count += 1
         node.engine.steps.save_step(delta, node.step_count, step_weight, compress=compress)

@@ -6,6 +6,7 @@ A projection for sparse rows appends a segment of *row counts*: for each row, ho
 """
 
 import math
+import random
 import zlib
 from dataclasses import dataclass, replace
 from functools import lru_cache
@@ -16,6 +17,7 @@ import numpy as np
 
 from pushsum.base.arrays import Array, Bounds, Float64Array
 from pushsum.base.constraints import Range
+from pushsum.codec.exact import round_to_grid
 from pushsum.codec.packing import Reader, compress_bytes
 from pushsum.codec.rotation import compute_rotated_size, invert_rotation, rotate_segment
 from pushsum.compression.rows import RowLayout, get_row_layout
@@ -99,14 +101,19 @@ class Projector:
         counts: Float64Array = values[self.mass_bounds[-1] :].clip(0, MAX_INTEGER)
         return counts * self.projection.grid_steps[-1]
 
-    def coarsen_sum(self, values: Float64Array, step_ratio: float) -> tuple[Projection, Float64Array]:
-        """Round each compressed segment of `values` to `step_ratio` times its RMS, unless its grid is coarser."""
+    def coarsen_sum(
+        self, values: Float64Array, step_ratio: float, rng: random.Random
+    ) -> tuple[Projection, Float64Array]:
+        """Round each compressed segment of `values` to `step_ratio` times its RMS, unless its grid is coarser.
+
+        The rounding is stochastic. The rotation never changes, so similar sums would otherwise get the same error.
+        """
         values, grid_steps = values.copy(), list(self.projection.grid_steps)
         for index, (start, stop) in enumerate(pairwise(self.mass_bounds)):
             if grid_steps[index]:
                 part = values[start:stop].clip(-MAX_INTEGER, MAX_INTEGER, out=values[start:stop])
                 factor = max(1.0, step_ratio * math.sqrt(np.square(part).mean()))
-                np.rint(part / factor, out=part)
+                part[:] = round_to_grid(part / factor, (0, len(part)), np.ones(1), rng)
                 grid_steps[index] = min(MAX_GRID_STEP, grid_steps[index] * factor)
         return replace(self.projection, grid_steps=tuple(grid_steps)), values
 

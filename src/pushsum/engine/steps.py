@@ -16,7 +16,7 @@ from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import StepQueueFullError
 from pushsum.progress.activity import Activity, is_untrained, limit_step_weight
-from pushsum.progress.step_compression import MAX_COMPRESSED_RMS
+from pushsum.progress.step_compression import fits_levels
 from pushsum.progress.step_staleness import drop_step
 from pushsum.roster.context import Context
 from pushsum.roster.join_gossip import JoinGossip
@@ -212,7 +212,7 @@ class Steps:
                 energies[stripe.tensor_range] += compute_rms(log.remainder, stripe.bounds) ** 2 * np.diff(stripe.bounds)
         remainder_rms = np.sqrt(energies / np.diff(state.schema.bounds))
         rms = np.maximum(rms, _SENT_REMAINDER_RATIO * remainder_rms)
-        return tuple(rms.tolist()) if rms.max() < MAX_COMPRESSED_RMS else ()
+        return tuple(rms.tolist()) if fits_levels(state, rms) else ()
 
     def _compute_scale(self, step_weight: float, factors: Sequence[float]) -> float:
         """Return the scale of an update that moves the estimate as far as a step with the stripes' `factors`."""

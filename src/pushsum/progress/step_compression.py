@@ -29,7 +29,7 @@ _UPLOAD_STEP_RATIO, _BLOCK_STEP_RATIO = 0.7, 0.25
 _MIN_COARSE_MODEL_SIZE = 2**20
 # A level is the logarithm of an RMS to the base 2 ** 0.5, plus this offset.
 _LEVEL_OFFSET = 128
-MAX_COMPRESSED_RMS = 2.0**60
+_MIN_COMPRESSED_RMS, _MAX_COMPRESSED_RMS = 2.0**-60, 2.0**60
 # A member refuses a grid that is too fine for its step by this factor. The sum of all members then stays exact.
 _MAX_UPLOAD_INTEGER = 2.0**22
 # By whether most rows are unsent. Steps are correlated, and the rows of frequent words have more energy than others,
@@ -41,6 +41,15 @@ _ROUNDING_VARIANCE = 1 / 6
 def encode_levels(rms: Sequence[float]) -> bytes:
     """Return a byte for each value of `rms`, which is the RMS of a step in the whole tensor of one segment."""
     return bytes(min(255, max(0, round(2 * math.log2(each)) + _LEVEL_OFFSET)) if each else 0 for each in rms)
+
+
+def fits_levels(state: ReplicaState, rms: Float64Array) -> bool:
+    """Return whether levels can describe a step with the `rms` of each tensor. Otherwise it is not compressed."""
+    is_tiny = (rms > 0) & (rms < _MIN_COMPRESSED_RMS)
+    return rms.max() < _MAX_COMPRESSED_RMS and not any(
+        (is_tiny[each.tensor_range] & get_row_layout(state.schema, each).is_compressible).any()
+        for each in state.stripes
+    )
 
 
 def plan_projection(
@@ -105,11 +114,11 @@ def project_upload(
 
 
 def round_block(
-    state: ReplicaState, stripe_index: int, projection: Projection, total: Float64Array
+    state: ReplicaState, stripe_index: int, projection: Projection, total: Float64Array, rng: random.Random
 ) -> tuple[Projector, Float64Array]:
     """Return the projector and the values of the block for `total`, a sum of uploads under `projection`."""
     stripe, step_ratio = state.stripes[stripe_index], _BLOCK_STEP_RATIO * _choose_grid_factor(state)
-    projection, values = get_projector(state.schema, stripe, projection).coarsen_sum(total, step_ratio)
+    projection, values = get_projector(state.schema, stripe, projection).coarsen_sum(total, step_ratio, rng)
     return get_projector(state.schema, stripe, projection), values
 
 

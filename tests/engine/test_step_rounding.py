@@ -1,0 +1,33 @@
+"""The rounding error of compressed steps."""
+
+import numpy as np
+import pytest
+
+from tests.engine.test_step_compression import MATRIX, SCHEMA, TABLE, Training, measure_error
+from tests.engine.test_step_compression import use_small_limits as use_small_limits
+
+
+def publish_steps(training, delta, round_count):
+    """Return the mean change of the estimate in rounds in which every node submits `delta`."""
+    previous = training.nodes[0].engine.get_estimate().astype(np.float64)
+    for _ in range(round_count):
+        for node in training.nodes:
+            training.save_step(node, delta)
+        training.wait_until_published()
+    return (training.nodes[0].engine.get_estimate() - previous) / round_count
+
+
+def test_the_errors_of_equal_compressed_blocks_are_uncorrelated():
+    training = Training(16, step_rows="all")
+    delta = training.rng.standard_normal(SCHEMA.size, np.float32)
+    publish_steps(training, delta, 1)
+    first, second = (publish_steps(training, delta, 2)[TABLE] - delta[TABLE] for _ in range(2))
+    assert 0.01 < first.std() < 0.15
+    assert abs(np.corrcoef(first, second)[0, 1]) < 0.01
+
+
+@pytest.mark.parametrize("scale", [1e-25, 1e-18, 1e18, 1e25])
+def test_the_relative_error_of_a_step_does_not_depend_on_its_scale(scale):
+    training = Training(3, step_rows="all")
+    training.train(1, scale=scale)
+    assert measure_error(training, MATRIX) < 0.4
