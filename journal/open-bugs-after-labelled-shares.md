@@ -60,7 +60,7 @@ still exist. Paths are under `tests/`.
 | [H1](bugs/H1-slow-convergence.md) | Convergence can take over 60 rounds | Open | Slow peers, full links and `hold` still miss the bound. |
 | [H2](bugs/H2-lasting-overload.md) | Pauses cause extra handshakes | Open | A pause longer than the timeout still closes connections. |
 | [H3](bugs/H3-handover-overruns.md) | `suspend` misses its deadline on full links | Open | Its test has passed since polls stopped repeating queued replies. Nobody has checked its other causes. |
-| [H5](bugs/H5-version-split.md) | Revocations do not cross protocol versions | Open | A connection ends at a preamble of another version. |
+| [H5](bugs/H5-version-split.md) | Revocations do not cross protocol versions | Fixed later | A peer exchanges lists in the other version, as a client. |
 | [H7](bugs/H7-spent-budget.md) | A handover can time out on a spent budget | Open | Other peers' requests are paid from the same limit. No test covers it. |
 | [H8](bugs/H8-idle-dials.md) | Join records grow without bound | Open | The join of a peer that has left is never removed. |
 | [H19](bugs/H19-step-wait-takes-13-rounds.md) | A step waits for members that have stopped | Partly closed | `protocol/test_exposure.py::test_idle_time_before_a_run_does_not_delay_its_last_step`. A step that needs a full batch, as on a budget, still waits until enough trainers return. |

@@ -3,21 +3,37 @@
 import contextlib
 import subprocess
 import sys
+import typing
 
 import pytest
 
 from pushsum import PeerTimeoutError, describe_health
 from pushsum.cluster.ports import PortAllocator
-from pushsum.wire.versions import PROTOCOL_VERSION
+from pushsum.wire.messages import DocumentDelivery, DocumentInventory, Message
+from pushsum.wire.versions import PROTOCOL_VERSION, get_inventory_tag
 from tests.peer.support import wait_for_average, wait_until
-from tests.peer.test_revocation import revoke_device
+from tests.peer.test_revocation import revoke_device, wait_for_list
 
 NEXT_VERSION_PATCH = """
 from pushsum.network import framing
 from pushsum.wire import versions
 
-versions.PROTOCOL_VERSION += 1
+framing.PROTOCOL_VERSION = versions.PROTOCOL_VERSION = versions.PROTOCOL_VERSION + 1
 framing.PREAMBLE = framing.MAGIC + bytes([versions.PROTOCOL_VERSION])
+"""
+# The document messages of version 3 have the tags 54 and 55.
+VERSION_3_PATCH = """
+import dataclasses, typing
+from pushsum.network import framing
+from pushsum.serialization import Serializer
+from pushsum.wire import messages
+
+framing.PROTOCOL_VERSION, framing.PREAMBLE = 3, framing.MAGIC + bytes([3])
+documents = messages.DocumentInventory, messages.DocumentDelivery
+others = [each for each in typing.get_args(messages.Message) if each not in documents]
+others += [dataclasses.make_dataclass("Unused", []) for _ in range(54 - len(others))]
+serializer = Serializer(typing.Union[(*others[:54], *documents)], messages.MAX_HEADER_SIZE_BYTES)
+vars(messages.MESSAGE_SERIALIZER).update(vars(serializer))
 """
 # Every message gets two more fields, and is preceded by a message with a new tag.
 EXTENDED_MESSAGES_PATCH = """
@@ -98,14 +114,38 @@ def test_another_version_is_reported_and_its_address_is_rechecked(open_peer, run
         assert peer.get_status().incompatible_contact_count == 0
 
 
-@pytest.mark.xfail(reason="H5", strict=True, raises=AssertionError)
 def test_a_revocation_crosses_a_version_split(swarm, open_peer, run_patched_peer, tmp_path):
     swarm.enroll_device("stolen")
     revoke_device(swarm, "stolen")
     with run_patched_peer(NEXT_VERSION_PATCH) as address:
         peer = open_peer(seeds=[address], listen=None)
         wait_until(lambda: peer.get_status().incompatible_contact_count == 1)
-    assert (tmp_path / "patched" / "revocations.crl").exists()
+        wait_until((tmp_path / "patched" / "revocations.crl").exists)
+
+
+@pytest.mark.parametrize("patch", [NEXT_VERSION_PATCH, VERSION_3_PATCH], ids=["next", "3"])
+def test_revocations_cross_a_split_in_both_directions(swarm, open_peer, run_patched_peer, tmp_path, patch):
+    for name in ("first", "second"):
+        swarm.enroll_device(name)
+    # Credentials carry the newest list, so the receivers are enrolled before the revocations.
+    open_peer("receiver").close()
+    with run_patched_peer(patch) as address:
+        sender = open_peer(seeds=[address], listen=None)
+        wait_until(lambda: sender.get_status().incompatible_contact_count == 1)
+        for name in ("first", "second"):
+            sender.install_revocation_list(data := revoke_device(swarm, name))
+            wait_for_list(tmp_path / "patched", data)
+        sender.close()
+        receiver = open_peer("receiver", seeds=[address], listen=None)
+        wait_for_list(tmp_path / "receiver", data)
+        assert receiver.get_status().incompatible_contact_count == 1
+
+
+def test_both_document_messages_keep_their_tags():
+    """Peers of every later version must decode them."""
+    tag = get_inventory_tag(PROTOCOL_VERSION)
+    assert typing.get_args(Message)[tag : tag + 2] == (DocumentInventory, DocumentDelivery)
+    assert tag == get_inventory_tag(4) == 15
 
 
 def test_adoption_through_incompatible_seeds_names_both_versions(open_peer, run_patched_peer):

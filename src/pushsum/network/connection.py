@@ -66,6 +66,7 @@ class TlsConnection:
         on_finished: Callable[["TlsConnection"], None],
         *,
         is_client: bool,
+        protocol_version: int | None = None,
     ) -> None:
         self.connection_id = connection_id
         self.start_time = link.loop.time()
@@ -79,11 +80,12 @@ class TlsConnection:
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=not is_client)
-        self._reader = FrameReader(link.max_first_frame_size_bytes)
+        self._reader = FrameReader(link.max_first_frame_size_bytes, protocol_version)
         self._has_first_message = False
         # The Unix time at which the first of the two certificates expires.
         self._expiry_time = math.inf
-        self._writer = FrameWriter()
+        self._writer = FrameWriter(protocol_version)
+        self._dialed_address: str | None = None
         self._pipe: Pipe | TunnelPipe | None = None
         self._budget = link.direct_budget
         self._multiplexer = Multiplexer(link.loop, self.flush)
@@ -100,7 +102,7 @@ class TlsConnection:
         self._is_closing = self._is_finished = self._has_failed = self._is_reported = False
 
     def dial(self, address: str, source_port: int, own_hosts: Container[str]) -> None:
-        self._uses_punch_port = source_port != 0
+        self._dialed_address, self._uses_punch_port = address, source_port != 0
         self._dial_task = self._link.loop.create_task(self._connect(address, source_port, own_hosts))
 
     def attach_socket(self, tcp_socket: socket.socket, remote_host: str) -> None:
@@ -406,7 +408,10 @@ class TlsConnection:
         else:
             refused_host = self._remote_host if self.connection_id < 0 and not self._is_reported else None
             if isinstance(reason, IncompatibleProtocolError):
-                self._link.emit_event(VersionRefused(self.connection_id, str(reason), error=reason))
+                event = VersionRefused(
+                    self.connection_id, str(reason), error=reason, dialed_address=self._dialed_address
+                )
+                self._link.emit_event(event)
             else:
                 self._link.emit_event(Disconnected(self.connection_id, str(reason), refused_host))
             self._multiplexer.close()

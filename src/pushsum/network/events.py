@@ -62,6 +62,16 @@ class VersionRefused(Disconnected):
     """The connection ended because the remote preamble names another protocol version."""
 
     error: IncompatibleProtocolError
+    # None unless this end dialed.
+    dialed_address: str | None = None
 
 
-NetworkEvent = Connected | FrameReceived | MessageReceived | FrameProgressed | Disconnected
+@dataclass(frozen=True, slots=True)
+class RevocationListReceived:
+    """A peer of another protocol version has delivered `data`, which is unverified, on a connection of no core."""
+
+    connection_id: int
+    data: bytes
+
+
+NetworkEvent = Connected | FrameReceived | MessageReceived | FrameProgressed | Disconnected | RevocationListReceived

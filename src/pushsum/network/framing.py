@@ -23,9 +23,18 @@ class FrameReader:
     After a frame header, `pending_size_bytes` is set and reading continues only once `allocate_frame` is called.
     """
 
-    __slots__ = ("_buffer", "_filled_bytes", "_header", "has_preamble", "max_frame_size_bytes", "pending_size_bytes")
+    __slots__ = (
+        "_buffer",
+        "_filled_bytes",
+        "_header",
+        "_version",
+        "has_preamble",
+        "max_frame_size_bytes",
+        "pending_size_bytes",
+    )
 
-    def __init__(self, max_frame_size_bytes: int) -> None:
+    def __init__(self, max_frame_size_bytes: int, version: int | None = None) -> None:
+        self._version = version or PROTOCOL_VERSION
         self.max_frame_size_bytes = max_frame_size_bytes
         # The preamble has the size of a frame header.
         self._header = self._buffer = memoryview(bytearray(FRAME_HEADER.size))
@@ -63,7 +72,7 @@ class FrameReader:
     def _check_preamble(self) -> None:
         if self._header[: len(MAGIC)] != MAGIC:
             raise ProtocolError(f"expected the pushsum preamble, got {bytes(self._header)!r}")
-        check_version(self._header[-1])
+        check_version(self._header[-1], self._version)
         self.has_preamble = True
 
     def _parse_header(self) -> None:
@@ -78,8 +87,8 @@ class FrameWriter:
 
     __slots__ = ("_frame_sizes", "_parts", "is_mid_frame", "queued_bytes")
 
-    def __init__(self) -> None:
-        self._parts: deque[Buffer] = deque([PREAMBLE])
+    def __init__(self, version: int | None = None) -> None:
+        self._parts: deque[Buffer] = deque([MAGIC + bytes([version]) if version else PREAMBLE])
         self.queued_bytes = len(PREAMBLE)
         # The unsent bytes of each frame. The preamble counts as a started frame, so that nothing precedes it.
         self._frame_sizes = deque([len(PREAMBLE)])

@@ -107,6 +107,10 @@ class Transport:
         self._accept_timer: asyncio.TimerHandle | None = None
 
     @property
+    def documents(self) -> DocumentStore:
+        return self._link.documents
+
+    @property
     def counters(self) -> dict[str, int]:
         """bytes_sent and bytes_received count TCP payload, TLS handshakes and record overhead included.
 
@@ -133,16 +137,23 @@ class Transport:
         return self._link.take_events()
 
     def dial(
-        self, connection_id: int, address: str, from_punch_port: bool = False, own_hosts: Container[str] = ()
+        self,
+        connection_id: int,
+        address: str,
+        from_punch_port: bool = False,
+        own_hosts: Container[str] = (),
+        *,
+        protocol_version: int | None = None,
     ) -> None:
         """Start connecting. `connection_id` must be positive and new. Frames may be sent at once.
 
         With `from_punch_port`, the remote end observes the punch port's NAT mapping. TCP allows one such connection
         to a destination, so while an earlier one is open the dial uses another port, as `local_address` shows.
+        `protocol_version` replaces this release's version in both preambles.
         """
         if from_punch_port:
             self._release_punch_port([address])
-        connection = self._add_connection(connection_id, is_client=True)
+        connection = self._add_connection(connection_id, is_client=True, protocol_version=protocol_version)
         if reason := self._describe_own_revocation():
             # Both ends would send the whole revocation list in every handshake.
             connection.abort(reason)
@@ -251,10 +262,18 @@ class Transport:
             self.close_connection(relay_id)
             self._link.emit_event(Disconnected(relay_id, None))
 
-    def _add_connection(self, connection_id: int, *, is_client: bool) -> TlsConnection:
+    def _add_connection(
+        self, connection_id: int, *, is_client: bool, protocol_version: int | None = None
+    ) -> TlsConnection:
         context = self._client_context if is_client else self._server_context
         connection = TlsConnection(
-            connection_id, self._link, context, self._handshake_timeout_s, self._remove_connection, is_client=is_client
+            connection_id,
+            self._link,
+            context,
+            self._handshake_timeout_s,
+            self._remove_connection,
+            is_client=is_client,
+            protocol_version=protocol_version,
         )
         self._connections[connection_id] = connection
         return connection

@@ -13,11 +13,19 @@ from typing import Any, Generic, Protocol, TypeVar
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.base.phases import Throttle
 from pushsum.errors import InvalidInputError, PushsumError, StorageError
-from pushsum.network.events import Connected, Disconnected, FrameReceived, MessageReceived, NetworkEvent, VersionRefused
+from pushsum.network.events import (
+    Connected,
+    Disconnected,
+    FrameReceived,
+    MessageReceived,
+    NetworkEvent,
+    RevocationListReceived,
+    VersionRefused,
+)
 from pushsum.overlay.effects import Effects, Opening
 from pushsum.peer.core_protocol import Core
 from pushsum.serialization import DecodeError
-from pushsum.wire.messages import MESSAGE_SERIALIZER, Message
+from pushsum.wire.messages import MESSAGE_SERIALIZER, DocumentDelivery, Message
 
 CoreT = TypeVar("CoreT", bound=Core)
 # Up to this size a batch runs on the event loop, where it is cheaper than in a thread (journal/transport.md).
@@ -131,8 +139,7 @@ class BatchProcessor(Generic[CoreT]):
         events.reverse()
         while events:
             # Popping frees each frame as soon as the core is done with it.
-            self._handle_event(events.pop(), refused_ids, now)
-            for connection_id, delivery in self.core.take_unverified_documents():
+            for connection_id, delivery in self._take_deliveries(events.pop(), refused_ids, now):
                 try:
                     self._documents.install_received(delivery.kind, bytes(delivery.data))
                 except (InvalidInputError, StorageError) as error:
@@ -181,6 +188,15 @@ class BatchProcessor(Generic[CoreT]):
 
     def _get_round_deadline(self) -> float:
         return max(self.core.get_round_deadline(), self._earliest_round_time)
+
+    def _take_deliveries(
+        self, event: NetworkEvent, refused_ids: list[int], now: float
+    ) -> list[tuple[int, DocumentDelivery]]:
+        """Handle `event`, and return the documents that it has delivered, each with its connection id."""
+        if isinstance(event, RevocationListReceived):
+            return [(event.connection_id, DocumentDelivery(DocumentKind.REVOCATION_LIST, event.data))]
+        self._handle_event(event, refused_ids, now)
+        return self.core.take_unverified_documents()
 
     def _handle_event(self, event: NetworkEvent, refused_ids: list[int], now: float) -> None:
         connection_id = event.connection_id

@@ -14,6 +14,7 @@ from typing import Any, TypeVar
 from pushsum.base.phases import FINAL_PHASES
 from pushsum.core.share_core import ShareCore
 from pushsum.errors import PeerUnavailableError, PushsumError, StorageError
+from pushsum.network.revocation_exchange import RevocationExchange
 from pushsum.network.transport import Transport
 from pushsum.overlay.effects import Dial, Punch, Relay, Tunnel
 from pushsum.peer.batch import MAX_INLINE_PARAMETER_COUNT, Call, Pending
@@ -51,6 +52,7 @@ class BatchLoop:
         self._loop = asyncio.get_running_loop()
         self._encoder = encoder
         self._transport = transport
+        self._revocations = RevocationExchange(transport)
         self._worker = worker
         self._wakeup = wakeup
         self._release_resources = release_resources
@@ -132,7 +134,7 @@ class BatchLoop:
     async def _run_batch(self) -> None:
         self._wakeup.clear()
         encoder, calls = self._encoder, list(self._calls)
-        events, bytes_sent = self._transport.take_events(), self._transport.counters["bytes_sent"]
+        events, bytes_sent = self._revocations.take_events(), self._transport.counters["bytes_sent"]
         batch = await self._worker.run(encoder.run_batch, events, calls, bytes_sent, read_clock())
         if batch.stall_s:
             with contextlib.suppress(TimeoutError):
@@ -166,6 +168,7 @@ class BatchLoop:
     def _perform_output(self, batch: EncodedBatch) -> None:
         if batch.output.has_new_documents:
             self._transport.cut_revoked_connections()
+            self._revocations.announce_new_lists()
             self._update_limits()
         for opening in batch.output.openings:
             match opening:
@@ -208,6 +211,7 @@ class BatchLoop:
     async def _shut_down(self) -> None:
         if self._timer:
             self._timer.cancel()
+        self._revocations.close()
         try:
             try:
                 await self._transport.close()

@@ -21,11 +21,19 @@ class IncompatibleProtocolError(ProtocolError):
         self.remote_version = remote_version
 
 
-def check_version(remote_version: int) -> None:
-    """Raise IncompatibleProtocolError unless `remote_version` is `PROTOCOL_VERSION`."""
-    if remote_version != PROTOCOL_VERSION:
-        reason = f"the remote peer uses protocol version {remote_version}, this peer uses {PROTOCOL_VERSION}"
+def check_version(remote_version: int, own_version: int) -> None:
+    """Raise IncompatibleProtocolError unless `remote_version` is `own_version`."""
+    if remote_version != own_version:
+        reason = f"the remote peer uses protocol version {remote_version}, this peer uses {own_version}"
         raise IncompatibleProtocolError(remote_version, reason)
+
+
+def get_inventory_tag(version: int) -> int | None:
+    """Return the tag of `DocumentInventory` in `version`, or None if it is unknown. `DocumentDelivery` has the next.
+
+    Every later version must keep both messages and their tags, since revocation lists cross versions in them.
+    """
+    return 15 if version >= 4 else 54 if version == 3 else None
 
 
 def negotiate_features(remote_features: int, remote_required_features: int) -> int:
