@@ -7,7 +7,7 @@ import pytest
 
 from pushsum.base.weights import to_float
 from pushsum.errors import StaleUpdateError
-from pushsum.storage.frames import FrameFile
+from pushsum.storage.frames import FORMAT_VERSION, FrameFile
 from pushsum.storage.store import STATE_NAME
 from pushsum.testing.simulator.disk import SimulatedDisk
 from tests.storage.support import FIXTURE_DIRECTORY, SWARM_NAMES, assert_holdings_equal, assert_mass_equal, load_archive
@@ -62,7 +62,8 @@ def test_a_swarm_settles_its_shares_and_reaches_the_target_of_its_receipts(name,
         assert_holdings_conserved(swarm, disks, expected)
     swarm.assert_converges_to(compute_receipt_target(expected), expected["weight_units"])
     assert_holdings_conserved(swarm, disks, expected)
-    assert {data[8] for each in swarm.devices for data in disks[each].get_contents().values() if data} == {3}
+    versions = {data[8] for each in swarm.devices for data in disks[each].get_contents().values() if data}
+    assert versions == {FORMAT_VERSION}
 
 
 def test_a_peer_that_was_waiting_to_adopt_joins_without_moving_the_average():
