@@ -4,7 +4,8 @@ from functools import reduce
 
 import pytest
 
-from pushsum.accounts.joins import Join, JoinMap, decode_joins, encode_joins
+from pushsum.accounts.joins import Join, JoinMap, JoinTotals, decode_joins, encode_joins
+from pushsum.base.documents import MAX_DOCUMENT_NUMBER
 from pushsum.errors import ProtocolError
 
 
@@ -48,3 +49,11 @@ def test_a_join_is_found_by_its_id_and_by_its_last_peer_id():
 def test_concurrent_peer_ids_merge_to_the_same_one_in_either_order():
     first, second = Join(5).rename("phone", 70), Join(5).rename("phone", 80)
     assert first.merge(second) == second.merge(first) == second
+
+
+def test_a_join_keeps_the_largest_generation_number():
+    joins = decode_joins(encode_joins({1: Join(5, 0, MAX_DOCUMENT_NUMBER, name="phone"), 2: Join(7, 0, 2**32 + 1)}))
+    totals = JoinTotals()
+    totals.count_joins(joins, 1)
+    assert (joins[1].generation_number, joins[1].name) == (MAX_DOCUMENT_NUMBER, "phone")
+    assert [totals.sum_earlier_weight(each) for each in (2, 2**32 + 2, MAX_DOCUMENT_NUMBER + 1)] == [0, 7, 12]

@@ -5,6 +5,7 @@ import json
 import os
 import random
 import struct
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -15,6 +16,7 @@ from pushsum.base.weights import to_float, to_units
 from pushsum.codec.generations import decode_generation, encode_model
 from pushsum.core.audit import build_join_report
 from pushsum.core.state import PendingJoin, ShareState
+from pushsum.fleet.signed_settings import SignedSettings, encode_settings
 from pushsum.network.audit_reports import compute_audit
 from pushsum.settings import SwarmSettings
 from pushsum.storage.frames import FrameFile
@@ -59,8 +61,10 @@ class UpgradedSwarm:
         seeds = [format_address(each.name) for each in self.list_running() if not each.config.is_dial_only][-2:]
         with override_sizes(self.stripe_count):
             size = read_state(disk, SHARE_FORMAT).schema.size
+        target = Target(size)
+        target.add_generation(np.zeros(size))
         environment = Environment(
-            self._world, Target(size), None, SnapshotPolicy(), self.stripe_count, CHUNK_SIZE_BYTES, lambda device: None
+            self._world, target, None, SnapshotPolicy(), self.stripe_count, CHUNK_SIZE_BYTES, lambda device: None
         )
         history = History(name, Client(0, np.zeros(size), 1.0), has_joined=True)
         device = self.devices[name] = Device(environment, NodeConfig(host, tuple(seeds), is_dial_only), disk, history)
@@ -68,18 +72,12 @@ class UpgradedSwarm:
         device.start(wall_error_s=_WALL_ERROR_S)
         return device
 
-    def add_new_peer(self, name, model):
+    def add_new_peer(self, name, model, schema=None):
         """Join with the flat `model` and a weight of 1."""
-        schema, disk, rng = (
-            self.list_running()[0].state.schema,
-            SimulatedDisk(random.Random(0), name),
-            random.Random(name),
-        )
-        state = ShareState(
-            "simulation", create_state(schema, rng.getrandbits(63), to_units(1)), PendingJoin(model, False)
-        )
-        with contextlib.closing(Store(disk, SHARE_FORMAT)) as store:
-            store.create(state)
+        schema, disk = schema or self.list_running()[0].state.schema, SimulatedDisk(random.Random(0), name)
+        with override_sizes(self.stripe_count), contextlib.closing(Store(disk, SHARE_FORMAT)) as store:
+            replica = create_state(schema, random.Random(name).getrandbits(63), to_units(1))
+            store.create(ShareState("simulation", replica, PendingJoin(model, False)))
         return self.start_peer(name, disk)
 
     def start_peers(self, disks):
@@ -103,10 +101,14 @@ class UpgradedSwarm:
         self._update_count += 1
         return self.devices[name].submit_update(Update(f"upgraded{self._update_count}", delta, step_weight))
 
-    def publish_generation(self, name, tensors):
-        content, pieces = encode_model(tensors)
+    def publish_generation(self, name, tensors, *piece_count):
+        content, pieces = encode_model(tensors, *piece_count)
         self.devices[name].install_document(sign_document(DocumentKind.GENERATION, 1, content))
         self.devices[name].call(lambda core, now: core.announce_generation(decode_generation(1, content), now, pieces))
+
+    def install_settings(self, name, version, **changes):
+        content = encode_settings(SignedSettings(version, replace(self._world.settings, **changes)))
+        self.devices[name].install_document(sign_document(DocumentKind.SETTINGS, version, content))
 
     def restore_generation_document(self, name):
         """A simulated disk has no documents, so this signs again what a real directory has in generation.signed."""
@@ -116,17 +118,17 @@ class UpgradedSwarm:
         assert decode_generation(generation.number, content).piece_hashes == generation.piece_hashes
         device.install_document(sign_document(DocumentKind.GENERATION, generation.number, content))
 
-    def read_estimate(self, name):
-        """Return the flat estimate, and whether it is current."""
+    def read_estimate(self, name, tensor_name=None):
+        """Return the flat estimate or its tensor `tensor_name`, and whether it is current."""
         estimate = self.devices[name].get_estimate()
-        return flatten_tensors(estimate.tensors), estimate.is_current
+        return estimate.tensors[tensor_name] if tensor_name else flatten_tensors(estimate.tensors), estimate.is_current
 
-    def assert_converges_to(self, target, weight_units=None, stable_rounds=5):
+    def assert_converges_to(self, target, weight_units=None, stable_rounds=5, tensor_name=None):
         """Require the promised error after the promised 60 rounds at the latest, and for `stable_rounds` from then."""
         names = [name for name, device in self.devices.items() if device.node is not None]
 
         def measure_state():
-            estimates = [self.read_estimate(name) for name in names]
+            estimates = [self.read_estimate(name, tensor_name) for name in names]
             replicas = [self.devices[name].state.replica for name in names]
             weights = {each.get_weight_units(index) for each in replicas for index in range(self.stripe_count)}
             error = max(compute_error(values, target) if is_current else np.inf for values, is_current in estimates)

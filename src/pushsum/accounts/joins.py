@@ -18,11 +18,12 @@ from pushsum.errors import ProtocolError
 # id or an author id only through `JoinMap.find_join_id`.
 JoinId = NewType("JoinId", int)
 
-# The join id and the fields of `Join`, with `peer_id` and `name_version` last. `name` follows, padded with zeros.
-_ROW = struct.Struct("<Q16sIIdQH")
+# The join id, `weight_units`, `version`, the low half of `generation_number`, `step_weight`, `peer_id`, the high half
+# of `generation_number`, and `name_version`. `name` follows, padded with zeros.
+_ROW = struct.Struct("<Q16sIIdQIH")
 _MAX_NAME_LENGTH = 64
 # A row is a whole number of u64 words. These are the indexes of some.
-_ID, _WEIGHT_LOW, _WEIGHT_HIGH, _VERSIONS, _STEP_WEIGHT, _PEER_ID = range(6)
+_ID, _WEIGHT_LOW, _WEIGHT_HIGH, _VERSIONS, _STEP_WEIGHT, _PEER_ID, _GENERATION_HIGH = range(7)
 _MIN_WORD_COUNT, _MAX_WORD_COUNT = -(-_ROW.size // 8), -(-(_ROW.size + _MAX_NAME_LENGTH) // 8)
 _MAX_NAME_VERSION = 2**16 - 1
 MAX_JOIN_VERSION = 2**32 - 1
@@ -106,7 +107,8 @@ class JoinMap(Mapping[JoinId, Join]):
         if (index := bisect_left(ids, join_id)) == len(ids) or ids[index] != join_id:
             raise KeyError(join_id)
         start, stop = 8 * self.word_count * index, 8 * self.word_count * (index + 1)
-        _, weight, version, number, step_weight, peer_id, name_version = _ROW.unpack_from(self.data, start)
+        _, weight, version, low, step_weight, peer_id, high, name_version = _ROW.unpack_from(self.data, start)
+        number = high << 32 | low
         name = self.data[start + _ROW.size : stop].rstrip(b"\0").decode()
         return Join(int.from_bytes(weight, "little"), version, number, step_weight, name, name_version, peer_id)
 
@@ -227,7 +229,7 @@ class JoinTotals:
         if not joins:
             return
         rows = joins.rows
-        numbers = rows[:, _VERSIONS] >> 32
+        numbers = rows[:, _GENERATION_HIGH] << 32 | rows[:, _VERSIONS] >> 32
         for number in np.unique(numbers).tolist():
             low, high = (sum(rows[numbers == number, index].tolist()) for index in (_WEIGHT_LOW, _WEIGHT_HIGH))
             self.weight_units_by_generation[number] += sign * (low + (high << 64))
@@ -275,7 +277,8 @@ def decode_joins(data: Buffer) -> JoinMap:
 
 
 def _encode_row(join_id: JoinId, join: Join) -> bytes:
-    fields = join.version, join.generation_number, join.step_weight, join.peer_id, join.name_version
+    high, low = divmod(join.generation_number, 2**32)
+    fields = join.version, low, join.step_weight, join.peer_id, high, join.name_version
     return _ROW.pack(join_id, join.weight_units.to_bytes(16, "little"), *fields) + join.name.encode()
 
 

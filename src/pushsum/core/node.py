@@ -9,6 +9,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from pushsum.accounts.records import GenerationStarted
+from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.base import tuning
 from pushsum.base.phases import FINAL_PHASES, Throttle
 from pushsum.codec.generations import Generation
@@ -31,6 +32,7 @@ from pushsum.core.state import (
     JoinSaved,
     MetricIdsSent,
     ShareState,
+    StepPending,
     StepSettled,
     SwarmLeft,
 )
@@ -142,6 +144,7 @@ class ShareNode:
         self.overlay.advance(avoids_relaying=self.run_state in HANDOVER_STATES or self.engine.is_slow)
         self.engine.advance(self.overlay.is_reachable, self.overlay.membership.referrals.swarm_stage is Stage.TRAINED)
         self.upgrade.advance(self.engine, is_leaving=self.run_state is RunState.LEAVING)
+        self._resume_old_step()
         self._settle_steps()
         self._save_first_mix()
         if metric_ids := self.metrics.recorder.take_sent_ids():
@@ -302,6 +305,19 @@ class ShareNode:
         """After a power loss, an estimate that seems never to have mixed would not become stale."""
         if self.state.clock.mixed_at is None and self.clock.mixed_at is not None:
             self.writer.write_record(self.clock.build_record(), sync=True)
+
+    def _resume_old_step(self) -> None:
+        """Save again the step that an old directory had not sent, or give it the scale 0 if it is stale."""
+        if (taken := self.upgrade.take_old_step(self.settings.staleness_limit_rounds)) is None:
+            return
+        (step, delta), steps = taken, self.engine.steps
+        if delta is None or len(steps.list_pending_indexes()) >= MAX_PENDING_STEP_COUNT:
+            self.writer.write_record(StepSettled(step.update_id, 0.0, is_scale_exact=True))
+            self.counters["stale_steps_dropped"] += 1
+            return
+        steps.save_step(delta, step.update_index, step.step_weight)
+        self.writer.write_record(StepPending(step.update_id, step.step_weight, steps.last_label))
+        steps.apply_limits(self.limits)
 
     def _settle_steps(self) -> None:
         """Give each step that has left the engine's logs its real scale."""

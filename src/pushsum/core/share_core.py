@@ -370,8 +370,11 @@ class ShareCore:
             kept_fraction = self.node.engine.steps.compute_kept_fraction(index, *label)
             receipt = replace(receipt, scale=receipt.scale * kept_fraction)
         is_retained = receipt.generation == self.state.generation_number and receipt.scale != 0
-        is_final = self.node.engine.is_update_final(index) and not self.node.upgrade.is_update_open(index)
-        return replace(receipt, is_final=is_retained and is_final)
+        upgrade = self.node.upgrade
+        is_open = upgrade.is_update_open(index) or upgrade.is_update_unknown(index)
+        is_final = self.node.engine.is_update_final(index) and not is_open
+        is_scale_exact = receipt.is_scale_exact and not upgrade.is_update_unknown(index)
+        return replace(receipt, is_scale_exact=is_scale_exact, is_final=is_retained and is_final)
 
     def _check_staleness(self, base_round_index: int | None, generation: int | None) -> None:
         limit_rounds = self.settings.staleness_limit_rounds

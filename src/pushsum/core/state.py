@@ -239,7 +239,9 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
             if form_id is not None:
                 state.receipts.form_ids[form_id] = receipt.update_id
         case StepPending(update_id, step_weight, label):
-            state.receipts.add_step_label(*label)
+            # The receipt of an old directory's step precedes this record.
+            if update_id not in state.receipts.recent:
+                state.receipts.add_step_label(*label)
             state.pending_steps[update_id] = step_weight
         case StepSettled(update_id, scale, is_scale_exact):
             state.pending_steps.pop(update_id, None)

@@ -8,7 +8,7 @@ The same rename commits the migration of an older format.
 import contextlib
 import math
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from functools import partial
 from typing import Generic
@@ -364,8 +364,17 @@ def _replay_log(files: FileSystem, state_format: StateFormat[StateT, RecordT], l
 def _migrate_log(
     migrate: Migration[StateT], files: FileSystem, snapshot: Payload, batches: Iterator[Payload]
 ) -> tuple[StateT, BlobEncoders]:
+    def convert_blob(name: str, encode_blob: Callable[[], list[Buffer]]) -> list[Buffer]:
+        try:
+            return encode_blob()
+        except _REPLAY_ERRORS as error:
+            raise CorruptDataError(
+                f"{files.location}/{STATE_NAME} cannot be migrated to the blob {name}: {error!r:.200}"
+            ) from error
+
     try:
-        return migrate(snapshot, batches, partial(_load_blob, files))
+        state, blobs = migrate(snapshot, batches, partial(_load_blob, files))
+        return state, {name: partial(convert_blob, name, each) for name, each in blobs.items()}
     except _REPLAY_ERRORS as error:
         raise DecodeError(f"it cannot be migrated: {error!r:.200}") from error
 

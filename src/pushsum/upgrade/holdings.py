@@ -42,7 +42,7 @@ def compute_total_holdings(disks: Sequence[StoppedDisk]) -> tuple[Float64Array, 
     # What a unit of weight is worth apart from the mass of its share.
     base = mass / to_float(weight_units) if has_trained and weight_units else latest.base.astype(np.float64)
     for disk in disks:
-        for share in disk.upgrade.shares.values():
+        for share in (*disk.upgrade.shares.values(), *disk.upgrade.list_correction_shares(number)):
             is_due = verdicts.judge_share(notices, _find_deciding_share(disk.upgrade, share), number) is Verdict.DUE
             if not is_due or share.entry_id in added_ids or _has_entry(replicas, share.entry_id):
                 continue

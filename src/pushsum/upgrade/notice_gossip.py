@@ -48,8 +48,15 @@ class NoticeGossip:
         # By connection id, the last digest that was sent and the last that was received.
         self._sent_digests: dict[int, int] = {}
         self._remote_digests: dict[int, int] = {}
+        # Whether a neighbor has sent, in this run, all notices that this peer lacked.
+        self.has_caught_up = False
+        self._request_at = -math.inf
         for key, notice in _iterate_notices(NoticeList(state.weights, state.cursors)):
             self._toggle_notice(key, notice)
+
+    @property
+    def _digest(self) -> int:
+        return int(np.bitwise_xor.reduce(self._bucket_digests))
 
     def merge_notices(self, notices: NoticeList, *, should_flood: bool = True) -> bool:
         """Save and spread what is new in `notices`, and return whether anything was. A crash may lose it."""
@@ -71,6 +78,7 @@ class NoticeGossip:
 
     def handle_digest(self, connection: Connection, message: NoticeDigest) -> None:
         self._remote_digests[connection.connection_id] = message.digest
+        self.has_caught_up |= message.is_reply
 
     def handle_request(self, connection: Connection, request: NoticeRequest) -> None:
         if len(request.bucket_digests) != self._bucket_digests.nbytes:
@@ -83,13 +91,20 @@ class NoticeGossip:
         for start in range(0, max(len(weights), len(cursors)), MAX_NOTICE_COUNT):
             part = slice(start, start + MAX_NOTICE_COUNT)
             self._connections.send(connection, NoticeList(dict(weights[part]), dict(cursors[part])))
+        self._connections.send(connection, NoticeDigest(self._digest, is_reply=True))
+
+    def catch_up(self) -> None:
+        """Ask a neighbor for its notices, once a round until one has replied."""
+        if not self.has_caught_up and (neighbors := self._list_neighbors()) and self._clock.is_due(self._request_at):
+            self._request_at = self._clock.now + self._clock.period_s
+            self._clock.schedule(self._request_at)
+            self._connections.send(self._rng.choice(neighbors), NoticeRequest(self._bucket_digests.tobytes()))
 
     def start_round(self) -> None:
         """Tell the neighbors a changed digest, and repair from one whose digest differs."""
         if not (self._state.weights or self._state.cursors or self._remote_digests):
             return
-        digest = int(np.bitwise_xor.reduce(self._bucket_digests))
-        neighbors = self._list_neighbors()
+        digest, neighbors = self._digest, self._list_neighbors()
         for connection in neighbors:
             if self._sent_digests.get(connection.connection_id, 0) != digest:
                 self._connections.send(connection, NoticeDigest(digest), resets_idle_time=False)

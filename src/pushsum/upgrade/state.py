@@ -9,17 +9,19 @@ from typing import Annotated
 
 import xxhash
 
-from pushsum.accounts.author_log import EntryId, IndexRange
+from pushsum.accounts.author_log import EntryId, IndexRange, unite_ranges
 from pushsum.accounts.joins import JoinId
-from pushsum.accounts.sums import Lane
+from pushsum.accounts.sums import Identifier, Lane
 from pushsum.base.constraints import Range
 from pushsum.base.saved_clock import SavedClock
 from pushsum.base.weights import SignedPeerUnits
 from pushsum.upgrade.channels import Channel
-from pushsum.wire.messages.upgrade import CursorNotice, NoticeList, WeightNotice
+from pushsum.wire.messages.upgrade import CursorNotice, GenerationNumber, NoticeList, WeightNotice
 
 # The old directory's estimate, as raw values of the estimate's dtype.
 ESTIMATE_BLOB_NAME = "upgrade-estimate"
+# The delta of `OldDirectory.step`, in the same form.
+STEP_BLOB_NAME = "upgrade-step"
 # The labels of the entries whose author is an old directory. Each generation has a label for its weight.
 JOIN_LABEL, UPDATES_LABEL, REPAYMENT_LABEL, _FIRST_GENERATION_LABEL = range(4)
 MAX_STRIPE_COUNT = 32
@@ -42,7 +44,7 @@ class WeightClaim:
 
     entry_id: EntryId
     surplus_units: SignedPeerUnits
-    generation_number: Annotated[int, Range(0, 2**32 - 1)]
+    generation_number: GenerationNumber
 
     @property
     def source_id(self) -> int:
@@ -56,7 +58,7 @@ class OpenShare:
     entry_id: EntryId
     weight_units: SignedPeerUnits
     lane: Annotated[Lane, Range(Lane.MODEL, Lane.UPDATE)]
-    generation_number: Annotated[int, Range(0, 2**32 - 1)]
+    generation_number: GenerationNumber
     # That of the blocks in its blob. With 0 it has no blob, and its mass is its weight times the generation's model.
     stripe_count: Annotated[int, Range(0, MAX_STRIPE_COUNT)]
     conditions: tuple[Condition, ...] = ()
@@ -79,6 +81,23 @@ class OpenShare:
         return WeightClaim(self.entry_id, self.weight_units, self.generation_number) if self.is_surplus else None
 
 
+def create_weight_share(author_id: int, weight_units: int, generation_number: int) -> OpenShare:
+    """Return the share, without mass, that `author_id` adds to a generation if old directories are in that."""
+    entry_id = create_entry_id(author_id, _FIRST_GENERATION_LABEL + generation_number)
+    return OpenShare(entry_id, weight_units, Lane.MODEL, generation_number - 1, 0)
+
+
+@dataclass(frozen=True, slots=True)
+class WeightCorrection:
+    """What the map of joins lacks, or has too much, in a generation after `generation_number` that old peers are in.
+
+    Those peers bring the weight that they hold, which includes that of leavers and excludes what they have passed on.
+    """
+
+    units: SignedPeerUnits
+    generation_number: GenerationNumber
+
+
 @dataclass(frozen=True, slots=True)
 class SavedInbox:
     """The cursors of the channels to the old incarnation `receiver`. They are valid once all `conditions` hold."""
@@ -92,11 +111,29 @@ class SavedInbox:
 
 @dataclass(frozen=True, slots=True)
 class Training:
-    """How recent the model of an old trainer is."""
+    """How far the model of an old directory has been trained."""
 
     # The length of the path that the model has taken, or 0 if the release did not record it.
     distance: float
     clock: SavedClock
+    # Whether the model replaces the average. Otherwise it counts only against the steps of the upgraded peers.
+    is_trained: bool = True
+    # The weight of the directory's own steps over `distance`, or 0.
+    step_rate: float = 0.0
+    # The other peers that it has met.
+    peer_ids: tuple[JoinId, ...] = ()
+    # The first swarm round of each of the last periods in which any peer has published.
+    trained_rounds: tuple[int, ...] = ()
+
+
+@dataclass(frozen=True, slots=True)
+class OldStep:
+    """A step that an old trainer had not sent. It is saved again once the peer is current."""
+
+    update_id: str
+    update_index: int
+    round_index: int
+    step_weight: float
 
 
 @dataclass(slots=True)
@@ -107,7 +144,7 @@ class OldDirectory:
     # The updates above this index may be in the directories with the author ids `holder_ids`.
     published_count: int
     holder_ids: tuple[int, ...]
-    # None unless it has taken part in training.
+    # None if its swarm has not trained, and its release has recorded no distance.
     training: Training | None
     # The joined weight of the peers that it knows to have left, until the map of joins has them.
     leavers: dict[JoinId, int]
@@ -115,6 +152,24 @@ class OldDirectory:
     uncarried_units: int
     # Whether the peer has yet to become current, and still serves `ESTIMATE_BLOB_NAME`.
     has_estimate: bool = True
+    # Differs between copies that have different contents. It is 0 if 0.5 has migrated the directory.
+    digest: int = 0
+    # The updates of which it is unknown whether they count. They never become final.
+    unknown_indexes: IndexRange | None = None
+    # The updates that may be only in mass that a trained swarm ignores, such as the sums of an old owner.
+    unconfirmed_indexes: IndexRange | None = None
+    step: OldStep | None = None
+    # By the author ids in `holder_ids`.
+    holder_join_ids: dict[int, JoinId] = field(default_factory=dict)
+
+    @property
+    def source_id(self) -> int:
+        """The key of its `WeightNotice`."""
+        return compute_id(self.author_id, JOIN_LABEL)
+
+    @property
+    def join_blob_name(self) -> str:
+        return f"upgrade-{self.source_id:016x}"
 
 
 @dataclass(frozen=True, slots=True)
@@ -124,6 +179,7 @@ class Inheritance:
     share: OpenShare | None
     inboxes: tuple[SavedInbox, ...] = ()
     claims: tuple[WeightClaim, ...] = ()
+    corrections: dict[Identifier, WeightCorrection] = field(default_factory=dict)
 
 
 @dataclass(eq=False)
@@ -136,13 +192,24 @@ class UpgradeState:
     # Every peer replicates these two.
     weights: dict[int, WeightNotice] = field(default_factory=dict)
     cursors: dict[tuple[int, int], CursorNotice] = field(default_factory=dict)
+    # By the author id of their entries. Several disks may have the same one.
+    corrections: dict[int, WeightCorrection] = field(default_factory=dict)
 
     def list_blob_names(self) -> set[str]:
         names = {name for name, share in self.shares.items() if share.stripe_count}
+        names |= {STEP_BLOB_NAME} if self.directory and self.directory.step else set()
         return names | {ESTIMATE_BLOB_NAME} if self.directory and self.directory.has_estimate else names
 
     def add_share(self, share: OpenShare) -> None:
         self.shares[share.blob_name] = share
+
+    def list_correction_shares(self, number: int) -> list[OpenShare]:
+        """Return the weight that this disk must add to generation `number`, if old directories are in that."""
+        return [
+            replace(create_weight_share(author_id, each.units, number), is_duplicate=True)
+            for author_id, each in self.corrections.items()
+            if each.generation_number < number and each.units
+        ]
 
     def find_new_notices(self, notices: NoticeList) -> NoticeList:
         """Return the notices that merging `notices` would add or change."""
@@ -167,9 +234,9 @@ class UpgradeState:
         if (directory := self.directory) is None:
             return
         if directory.uncarried_units:
-            entry_id = create_entry_id(directory.author_id, _FIRST_GENERATION_LABEL + number)
-            self.add_share(OpenShare(entry_id, directory.uncarried_units, Lane.MODEL, number - 1, 0))
+            self.add_share(create_weight_share(directory.author_id, directory.uncarried_units, number))
         directory.uncarried_units, directory.has_estimate, directory.holder_ids = 0, False, ()
+        directory.step = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -177,6 +244,8 @@ class ShareSettled:
     blob_name: str
     # False if its receiver had credited it, or a successor has it.
     is_added: bool
+    # The generation to which it was added. Records of 0.5 lack it.
+    generation_number: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -188,38 +257,88 @@ class ShareDuplicated:
 class EstimateReplaced:
     """The peer has become current for the first time."""
 
+    # The updates that the swarm's model may lack.
+    unknown_indexes: IndexRange | None = None
+
 
 @dataclass(frozen=True, slots=True)
 class LeaversMerged:
-    pass
+    corrections: dict[int, WeightCorrection] = field(default_factory=dict)
+
+
+@dataclass(frozen=True, slots=True)
+class DirectorySuperseded:
+    """A different copy of the old directory has upgraded before, and has the updates up to `update_count`."""
+
+    update_count: int
+
+
+@dataclass(frozen=True, slots=True)
+class OldStepSettled:
+    # Whether a copy of the directory may have saved it again. Otherwise this disk has, or has dropped it as stale.
+    is_unknown: bool
 
 
 # A record's index is its tag on disk, so new ones go at the end.
-UpgradeRecord = NoticeList | ShareSettled | ShareDuplicated | Inheritance | EstimateReplaced | LeaversMerged
+UpgradeRecord = (
+    NoticeList
+    | ShareSettled
+    | ShareDuplicated
+    | Inheritance
+    | EstimateReplaced
+    | LeaversMerged
+    | DirectorySuperseded
+    | OldStepSettled
+)
 
 
 def apply_record(state: UpgradeState, record: UpgradeRecord) -> None:
     match record:
         case NoticeList():
             state.merge_notices(record)
-        case ShareSettled(blob_name, is_added):
-            _settle_share(state, blob_name, is_added=is_added)
+        case ShareSettled():
+            _settle_share(state, record)
         case ShareDuplicated(blob_name):
             state.shares[blob_name] = replace(state.shares[blob_name], is_duplicate=True)
-        case Inheritance(share, inboxes, claims):
+        case Inheritance(share, inboxes, claims, corrections):
+            state.corrections |= corrections
             if share is not None:
                 state.add_share(replace(share, update_indexes=None, is_duplicate=True))
             state.inboxes += [each for each in inboxes if each not in state.inboxes]
             state.claims += [each for each in claims if each not in state.claims]
-        case EstimateReplaced() if state.directory:
+        case EstimateReplaced(indexes) if state.directory:
+            state.directory.unknown_indexes = unite_ranges([state.directory.unknown_indexes, indexes])
             state.directory.has_estimate = False
-        case LeaversMerged() if state.directory:
-            state.directory.leavers = {}
+        case LeaversMerged(corrections) if state.directory:
+            state.directory.leavers, state.corrections = {}, state.corrections | corrections
+        case DirectorySuperseded(update_count) if state.directory:
+            _supersede_directory(state, state.directory, update_count)
+        case OldStepSettled(is_unknown) if state.directory and (step := state.directory.step):
+            indexes = (step.update_index, step.update_index) if is_unknown else None
+            state.directory.unknown_indexes = unite_ranges([state.directory.unknown_indexes, indexes])
+            state.directory.step = None
 
 
-def _settle_share(state: UpgradeState, blob_name: str, *, is_added: bool) -> None:
-    share = state.shares.pop(blob_name)
-    if is_added and state.directory is not None:
+def _supersede_directory(state: UpgradeState, directory: OldDirectory, update_count: int) -> None:
+    """Drop all that the directory holds, except for unsent updates that the other copy cannot have."""
+    state.shares = {
+        name: share
+        for name, share in state.shares.items()
+        if share.lane is Lane.UPDATE and not share.conditions and (share.update_indexes or (0,))[0] > update_count
+    }
+    state.inboxes, state.claims, directory.uncarried_units = [], [], 0
+    if not state.shares and directory.published_count < directory.update_count:
+        directory.unknown_indexes = directory.published_count + 1, directory.update_count
+
+
+def _settle_share(state: UpgradeState, record: ShareSettled) -> None:
+    share = state.shares.pop(record.blob_name)
+    if not (record.is_added and share.weight_units):
+        return
+    if share.is_duplicate and record.generation_number is not None:
+        author_id = compute_id(share.entry_id.author_id, share.entry_id.start)
+        state.corrections[author_id] = WeightCorrection(share.weight_units, record.generation_number)
+    elif state.directory is not None:
         state.directory.uncarried_units += share.weight_units
-    if is_added and (claim := share.find_claim()) is not None:
+    if (claim := share.find_claim()) is not None:
         state.claims.append(claim)

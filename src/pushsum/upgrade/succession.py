@@ -19,7 +19,15 @@ from pushsum.overlay.effects import Archive
 from pushsum.serialization import DecodeError, Serializer
 from pushsum.tensors.stripes import split_stripes
 from pushsum.upgrade.blocks import BLOCKS_SERIALIZER, sum_blocks
-from pushsum.upgrade.state import Inheritance, OpenShare, ShareDuplicated, ShareSettled, UpgradeRecord, UpgradeState
+from pushsum.upgrade.state import (
+    Inheritance,
+    OpenShare,
+    ShareDuplicated,
+    ShareSettled,
+    UpgradeRecord,
+    UpgradeState,
+    WeightCorrection,
+)
 from pushsum.wire.messages.upgrade import UpgradeHandover, UpgradeHandoverReply
 
 _MAX_HEADER_SIZE_BYTES = 8 << 20
@@ -30,7 +38,7 @@ _check_inheritance = compile_check(Inheritance)
 @dataclass(frozen=True, slots=True)
 class _Attempt:
     number: int
-    # That of the share, or None for the inboxes and claims.
+    # That of the share, or None for the rest.
     blob_name: str | None
 
 
@@ -53,23 +61,21 @@ class Succession:
         # Those without a reply, since a slow link may deliver one after its retry.
         self._attempts: list[_Attempt] = []
         self._retry_at = -math.inf
-        # The counts of the inboxes and claims that a successor has. Both lists only grow.
-        self._sent_counts = self._saved_counts = (0, 0)
+        # What has last been sent apart from shares, and what a successor has of that.
+        self._sent_rest = self._saved_rest = Inheritance(None)
 
-    @property
-    def is_finished(self) -> bool:
-        return not self._state.shares and self._saved_counts == (len(self._state.inboxes), len(self._state.claims))
+    def is_finished(self, generation_number: int) -> bool:
+        return not self._state.shares and self._saved_rest == self._build_rest(generation_number)
 
-    def advance(self) -> None:
+    def advance(self, generation_number: int) -> None:
         """Send the next part. Call it only while the peer is leaving."""
         state = self._state
         neighbors = [each for each in self._connections if each.can_mix]
-        if self.is_finished or not neighbors or not self._clock.is_due(self._retry_at):
+        if self.is_finished(generation_number) or not neighbors or not self._clock.is_due(self._retry_at):
             return
         if (name := next(iter(state.shares), None)) is None:
-            inheritance = Inheritance(None, tuple(state.inboxes), tuple(state.claims))
-            if self._sent_counts != (counts := (len(state.inboxes), len(state.claims))):
-                self._sent_counts, self._attempts = counts, []
+            if (inheritance := self._build_rest(generation_number)) != self._sent_rest:
+                self._sent_rest, self._attempts = inheritance, []
         else:
             self._write(ShareDuplicated(name), True)
             inheritance = Inheritance(state.shares[name])
@@ -85,7 +91,7 @@ class Succession:
             return
         self._attempts, self._retry_at = [], -math.inf
         if attempt.blob_name is None:
-            self._saved_counts = self._sent_counts
+            self._saved_rest = self._sent_rest
         elif attempt.blob_name in self._state.shares:
             self._write(ShareSettled(attempt.blob_name, is_added=False), False)
 
@@ -104,6 +110,12 @@ class Succession:
             self._archive.save_blob(share.blob_name, [message.blob])
         self._write(inheritance, True)
         self._connections.send(connection, UpgradeHandoverReply(message.number))
+
+    def _build_rest(self, generation_number: int) -> Inheritance:
+        state, corrections = self._state, dict(self._state.corrections)
+        if (directory := state.directory) is not None and directory.uncarried_units:
+            corrections[directory.author_id] = WeightCorrection(directory.uncarried_units, generation_number)
+        return Inheritance(None, tuple(state.inboxes), tuple(state.claims), corrections)
 
 
 def _check_share(share: OpenShare, blob: Buffer, replica: ReplicaState) -> None:

@@ -11,7 +11,8 @@ import logging
 import math
 import random
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from functools import partial
 
 import numpy as np
 
@@ -29,18 +30,25 @@ from pushsum.overlay.effects import Archive
 from pushsum.serialization import DecodeError
 from pushsum.upgrade import verdicts
 from pushsum.upgrade.notice_gossip import NoticeGossip
-from pushsum.upgrade.old_branch import Recency, build_branch_record
+from pushsum.upgrade.old_branch import build_branch_record, count_later_steps, describe_old_side
 from pushsum.upgrade.state import (
     ESTIMATE_BLOB_NAME,
     JOIN_LABEL,
+    STEP_BLOB_NAME,
+    DirectorySuperseded,
     EstimateReplaced,
     LeaversMerged,
     OldDirectory,
+    OldStep,
+    OldStepSettled,
     OpenShare,
     ShareSettled,
     Training,
     UpgradeRecord,
     UpgradeState,
+    WeightClaim,
+    WeightCorrection,
+    compute_id,
     create_entry_id,
 )
 from pushsum.upgrade.succession import Succession
@@ -52,6 +60,9 @@ from pushsum.wire.messages.upgrade import NoticeList, UpgradeMessage, WeightNoti
 _DECISION_ROUNDS = 0.25
 # The coded mass, and its rounding remainder.
 _MAX_ENTRY_BYTES_PER_VALUE = 16
+
+# 0.4 used holder ids below 4 for states of an update in which no particular peer holds it.
+_PSEUDO_HOLDER_IDS = frozenset(map(compute_id, range(4)))
 
 _logger = logging.getLogger(__name__)
 
@@ -80,6 +91,11 @@ class Upgrade:
         self._has_changed = True
         self._generation_number = disk.replica.generation_number
         self._decide_at = -math.inf
+        # A directory adds nothing before it knows whether a copy of it has, and how far the others have trained.
+        directory = disk.state.directory
+        self._needs_notices = directory is not None and (
+            directory.has_estimate or directory.join_blob_name in disk.state.shares
+        )
 
     @property
     def has_old_estimate(self) -> bool:
@@ -95,16 +111,43 @@ class Upgrade:
         directory = self._state.directory
         if directory is None or not 0 < update_index <= directory.update_count:
             return False
+        if directory.step is not None and update_index >= directory.step.update_index:
+            return True
         ranges = [each.update_indexes for each in self._state.shares.values() if each.update_indexes]
         if any(first <= update_index <= last for first, last in ranges):
             return True
         holder_ids = directory.holder_ids if update_index > directory.published_count else ()
-        return not all(self._is_counted(create_entry_id(each, JOIN_LABEL)) for each in holder_ids)
+        return any(self._is_holder_missing(directory, each) for each in set(holder_ids) - _PSEUDO_HOLDER_IDS)
+
+    def is_update_unknown(self, update_index: int) -> bool:
+        """Return whether no disk will ever show that all of that update counts."""
+        indexes = self._state.directory.unknown_indexes if self._state.directory else None
+        return indexes is not None and indexes[0] <= update_index <= indexes[1]
 
     def find_handover_blocker(self, *, is_leaving: bool) -> str | None:
-        if is_leaving and not self._succession.is_finished:
+        if (directory := self._state.directory) is not None:
+            if directory.step or (self._needs_notices and directory.join_blob_name in self._state.shares):
+                return "it has not published what it had saved before its upgrade"
+            if is_leaving and directory.has_estimate and directory.training is not None:
+                return "it has not been current since its upgrade, and may have a newer model than the swarm"
+        if is_leaving and not self._succession.is_finished(self._disk.replica.generation_number):
             return "no running peer has taken what was open before its upgrade"
         return None
+
+    def take_old_step(self, staleness_limit_rounds: int) -> tuple[OldStep, Array | None] | None:
+        """Return the old directory's unsent step once it is due, with its delta, or with None if it is stale.
+
+        The caller saves or drops it in the same batch.
+        """
+        directory = self._state.directory
+        if directory is None or directory.has_estimate or (step := directory.step) is None:
+            return None
+        delta = np.frombuffer(self._disk.archive.load_blob(STEP_BLOB_NAME), np.float64).copy()
+        age_rounds = self._clock.round_index - step.round_index
+        later_count = count_later_steps(self._disk.replica.progress, directory.training, delta)
+        self._disk.write(OldStepSettled(is_unknown=False), True)
+        self._disk.delete_unused_blobs()
+        return step, None if min(age_rounds, later_count) > staleness_limit_rounds else delta
 
     def handle_message(self, connection: Connection, message: UpgradeMessage, *, is_active: bool) -> None:
         """Take in `message`, or raise ProtocolError. Only a peer that `is_active` succeeds a leaver."""
@@ -117,7 +160,7 @@ class Upgrade:
                 self._gossip.handle_request(connection, message)
             case messages.UpgradeHandoverReply():
                 self._succession.handle_reply(message)
-            case messages.UpgradeHandover() if is_active:
+            case messages.UpgradeHandover() if is_active and not self._needs_notices:
                 self._succession.handle_handover(connection, message, self._disk.replica)
                 self._has_changed = True
 
@@ -129,49 +172,99 @@ class Upgrade:
         state, replica = self._state, self._disk.replica
         if replica.generation_number != self._generation_number:
             self._generation_number, self._has_changed = replica.generation_number, True
-        if state.directory is not None and state.directory.has_estimate and engine.is_current:
-            self._replace_estimate(state.directory)
+        if self._needs_notices and not (self._gossip.has_caught_up or engine.is_alone):
+            self._gossip.catch_up()
+            return
+        if self._needs_notices and state.directory is not None:
+            self._needs_notices = False
+            self._check_for_copy(engine, state.directory)
         if state.claims:
             self._announce_claims()
-        if self._has_changed and (state.shares or state.inboxes) and self._clock.is_due(self._decide_at):
+        if (
+            self._has_changed
+            and (state.shares or state.inboxes or state.corrections)
+            and self._clock.is_due(self._decide_at)
+        ):
             self._has_changed, self._decide_at = False, self._clock.now + _DECISION_ROUNDS * self._clock.period_s
             self._exchange_cursors()
             self._settle_shares(engine)
+        if state.directory is not None and state.directory.has_estimate and engine.is_current:
+            self._replace_estimate(state.directory)
+            if is_leaving:
+                # The successor must also have the branches that this has installed.
+                engine.begin_handover(is_permanent=True)
         if state.directory is not None and state.directory.leavers and engine.is_current:
             self._merge_leavers(engine, state.directory)
         if is_leaving:
-            self._succession.advance()
+            self._succession.advance(self._generation_number)
         self._gossip.advance()
 
     def _is_counted(self, entry_id: EntryId) -> bool:
         return all(entry_id.is_in(each.total.manifest) for each in self._disk.replica.accounts)
 
+    def _is_holder_missing(self, directory: OldDirectory, author_id: int) -> bool:
+        """A holder has nothing to add if it has left, or was in an earlier generation."""
+        replica, join_id = self._disk.replica, directory.holder_join_ids.get(author_id)
+        join = None if join_id is None else replica.joins.get(join_id)
+        if join is not None and (join.has_left or join.generation_number < replica.generation_number):
+            return False
+        return not self._is_counted(create_entry_id(author_id, JOIN_LABEL))
+
+    def _check_for_copy(self, engine: Engine, directory: OldDirectory) -> None:
+        """Its shares add up only together, so none may join those of a copy with other contents."""
+        notice = self._state.weights.get(directory.source_id)
+        if notice is None or directory.join_blob_name not in self._state.shares:
+            return
+        self._disk.write(OldStepSettled(is_unknown=True), True)
+        if notice.digest != directory.digest:
+            update_count = notice.update_count if notice.digest else directory.update_count
+            self._disk.write(DirectorySuperseded(update_count), True)
+            replica = self._disk.replica
+            if (join := replica.joins[replica.join_id]).generation_number != notice.generation_number:
+                version = min(join.version + 2, MAX_JOIN_VERSION - 1)
+                engine.merge_joins(
+                    {replica.join_id: replace(join, version=version, generation_number=notice.generation_number)}
+                )
+        self._disk.delete_unused_blobs()
+
     def _replace_estimate(self, directory: OldDirectory) -> None:
-        if directory.training is not None:
-            self._install_branches(directory.training, directory.update_count)
-        self._disk.write(EstimateReplaced(), True)
+        is_model_lost = directory.training is not None and self._install_branches(directory.training)
+        # A trained swarm ignores the mass of the old directories, apart from the updates that their authors had kept.
+        has_trained = any(each.branches for each in self._disk.replica.progress)
+        indexes = (1, directory.update_count) if is_model_lost else directory.unconfirmed_indexes
+        self._disk.write(EstimateReplaced(indexes if has_trained else None), True)
         self._disk.delete_unused_blobs()
         self._clock.schedule(self._clock.now)
 
-    def _install_branches(self, training: Training, update_count: int) -> None:
-        replica, values, saved = self._disk.replica, self.load_old_estimate(), training.clock
-        recency = Recency.from_training(training, self._clock.period_s)
-        mixed_index = (saved.mixed_at or 0.0) / (saved.period_s or self._clock.period_s) + saved.round_offset
-        receipts = (each for each in self._disk.receipts.recent.values() if each.update_index <= update_count)
-        step_ages = [mixed_index - each.round_index for each in receipts if each.round_index <= mixed_index]
+    def _install_branches(self, training: Training) -> bool:
+        """Return whether the old model has only plain updates beyond the swarm's, which no merge can weigh."""
+        replica, values = self._disk.replica, self.load_old_estimate()
+        old = describe_old_side(training, self._state, replica, self._disk.receipts, self._clock.period_s)
         for stripe, progress in zip(replica.stripes, list(replica.progress), strict=True):
-            if record := build_branch_record(progress, stripe.index, stripe.select(values), recency, step_ages):
+            if record := build_branch_record(progress, stripe.index, stripe.select(values), old):
                 self._disk.write_replica_record(record, True)
+        return not (training.is_trained or old.step_rates) and old.recency.distance > old.averaged_distance
 
     def _announce_claims(self) -> None:
         now = min(max(0, int(self._clock.wall_time)), 2**62)
         weights = {
-            claim.source_id: WeightNotice(now, claim.surplus_units, claim.generation_number)
+            claim.source_id: self._build_notice(claim, now)
             for claim in self._state.claims
             if claim.source_id not in self._state.weights
             and (claim.generation_number != self._generation_number or self._is_counted(claim.entry_id))
         }
         self._has_changed |= self._gossip.merge_notices(NoticeList(weights))
+
+    def _build_notice(self, claim: WeightClaim, now: int) -> WeightNotice:
+        notice, directory = WeightNotice(now, claim.surplus_units, claim.generation_number), self._state.directory
+        if directory is None or claim.source_id != directory.source_id:
+            return notice
+        notice = replace(notice, digest=directory.digest, update_count=directory.update_count)
+        if (training := directory.training) is None:
+            return notice
+        has_branches = any(each.branches for each in self._disk.replica.progress)
+        distance = 0.0 if training.is_trained or has_branches else training.distance
+        return replace(notice, step_rate=training.step_rate, averaged_distance=distance)
 
     def _exchange_cursors(self) -> None:
         self._gossip.merge_notices(NoticeList(cursors=verdicts.list_questions(self._state)))
@@ -187,8 +280,18 @@ class Upgrade:
             if (verdict := verdicts.judge_share(self._state, share, self._generation_number)) is not Verdict.OPEN:
                 if verdict is Verdict.DUE and not self._add_entry(engine, share):
                     continue
-                self._disk.write(ShareSettled(name, verdict is Verdict.DUE), True)
+                self._disk.write(ShareSettled(name, verdict is Verdict.DUE, self._generation_number), True)
                 self._disk.delete_unused_blobs()
+        corrections = self._state.list_correction_shares(self._generation_number)
+        if corrections and verdicts.is_old_generation(self._state, self._generation_number):
+            for share in corrections:
+                if not all(map(partial(self._has_entry, share.entry_id), range(len(self._disk.replica.stripes)))):
+                    self._add_entry(engine, share)
+
+    def _has_entry(self, entry_id: EntryId, stripe_index: int) -> bool:
+        replica = self._disk.replica
+        is_counted = entry_id.is_in(replica.accounts[stripe_index].total.manifest)
+        return is_counted or entry_id in replica.logs[stripe_index].list_entry_ids()
 
     def _add_entry(self, engine: Engine, share: OpenShare) -> bool:
         """Add `share` to the engine. Return False if the disk budget has no room, or if it does not decode."""
@@ -205,12 +308,21 @@ class Upgrade:
         return True
 
     def _merge_leavers(self, engine: Engine, directory: OldDirectory) -> None:
-        """Add the old leavers to the map of joins. In an old generation, their successors bring their weight."""
-        if verdicts.is_old_generation(self._state, number := self._generation_number):
-            version = min(2 * number + 1, MAX_JOIN_VERSION)
-            known = self._disk.replica.joins
-            leavers = {
-                key: units for key, units in directory.leavers.items() if key not in known or known[key].has_left
-            }
-            engine.merge_joins({key: Join(units, version, number) for key, units in leavers.items()})
-            self._disk.write(LeaversMerged(), False)
+        """Add the old leavers to the map of joins, from which later generations take their weight.
+
+        In an old generation their successors bring that weight too, so a correction takes it back.
+        """
+        if not verdicts.is_old_generation(self._state, number := self._generation_number):
+            return
+        known, version = self._disk.replica.joins, min(2 * number + 1, MAX_JOIN_VERSION)
+        added = {key: Join(units, version, number) for key, units in directory.leavers.items() if key not in known}
+        earlier = {key: known[key] for key in directory.leavers.keys() - added.keys()}
+        earlier = {key: each for key, each in earlier.items() if each.has_left and each.generation_number < number}
+        engine.merge_joins(added)
+        corrections = {
+            compute_id(key): WeightCorrection(-each.weight_units, each.generation_number)
+            for key, each in (added | earlier).items()
+        }
+        self._disk.write(LeaversMerged(corrections), True)
+        self._has_changed = True
+        self._clock.schedule(self._clock.now)

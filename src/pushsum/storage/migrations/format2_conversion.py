@@ -24,10 +24,13 @@ from pushsum.storage.migrations.open_shares import ChannelConverter
 from pushsum.storage.state_format import BlobEncoders
 from pushsum.upgrade import state as upgrade_state
 from pushsum.upgrade.blocks import BLOCKS_SERIALIZER, Block, RawBlock, sum_blocks
-from pushsum.upgrade.state import OldDirectory, OpenShare, Training, WeightClaim, compute_id, create_entry_id
+from pushsum.upgrade.state import OldDirectory, OldStep, OpenShare, Training, WeightClaim, compute_id, create_entry_id
+from pushsum.wire.messages.upgrade import MAX_MAGNITUDE
 
 # Every release's `Trainer` starts its checkpoint with this.
 _TRAINER_CHECKPOINT_PREFIX = b'{"format": "pushsum-trainer-1"'
+# A peer gave such ids to the updates that moved its outdated mass to a newer model.
+_REBASE_ID_PREFIX = "rebase-"
 
 
 def convert_state(old: State, load_blob: Callable[[str], Buffer]) -> tuple[ShareState, BlobEncoders]:
@@ -55,6 +58,7 @@ def convert_state(old: State, load_blob: Callable[[str], Buffer]) -> tuple[Share
     else:
         _convert_join(old, state)
         _convert_holding(old, state, blobs)
+        _convert_unpublished_updates(old, state, blobs)
     ChannelConverter(
         old, load_blob, state.upgrade, blobs, _find_plain_updates(old), _is_trainer(old)
     ).convert_channels()
@@ -78,9 +82,7 @@ def _convert_join(old: State, state: ShareState) -> None:
     replica, ledger = state.replica, old.ledger
     # A rolled-back copy shares the join of its original. If it does not know that id, it joins with no weight.
     weight_units = old.joined_weight if ledger.former_peer_id else ledger.joined_weight
-    has_stepped = (
-        _is_trainer(old) and old.receipts.count > 0 and (old.is_last_update_step or _has_trainer_checkpoint(old))
-    )
+    has_stepped = old.receipts.count > 0 and (old.is_last_update_step or _has_trainer_checkpoint(old))
     step_weight = min(to_float(old.step_weights.own_weight or old.joined_weight), MAX_JOINED_WEIGHT) * has_stepped
     replica.merge_joins(
         {replica.join_id: Join(weight_units, int(old.has_left), replica.generation_number, step_weight)}
@@ -91,20 +93,34 @@ def _convert_join(old: State, state: ShareState) -> None:
     publications = [] if _is_trainer(old) else list(old.publications.values())
     holder_ids = {each.owner_id for each in publications if each.sent_count > each.published_count}
     holder_ids |= {doubt.holder_id for each in publications for doubt in each.doubts}
-    distance = old.training.distance
-    training = Training(distance.published + distance.provisional + distance.late, old.clock)
+    holder_ids -= {0, ledger.peer_id, *leavers}
     state.upgrade.directory = OldDirectory(
         compute_id(ledger.peer_id),
         old.receipts.count,
         _count_published_updates(old),
-        tuple(sorted(map(compute_id, holder_ids - leavers.keys() - {0, ledger.peer_id}))),
-        training if _is_trainer(old) else None,
+        tuple(sorted(map(compute_id, holder_ids))),
+        _describe_training(old, step_weight, [JoinId(each.lineage.peer_id) for each in others]),
         {key: units for key, units in leavers.items() if units},
         -ledger.joined_weight,
+        digest=compute_id(ledger.head.incarnation, ledger.head.sequence, old.receipts.count, old.holding.weight) or 1,
+        holder_join_ids={compute_id(each): JoinId(each) for each in holder_ids},
     )
     if len(leavers) == len(others):
         # The last peer of a swarm is current only once it knows that all others have left.
         replica.merge_joins({key: Join(units, 1, replica.generation_number) for key, units in leavers.items()})
+
+
+def _describe_training(old: State, step_weight: float, peer_ids: list[JoinId]) -> Training | None:
+    saved = old.training.distance
+    distance = min(saved.published + saved.provisional + saved.late, MAX_MAGNITUDE)
+    if not (distance or _is_trainer(old)):
+        return None
+    number = old.generation.number if old.generation else 0
+    receipts = (each for each in old.receipts.recent.values() if not each.update_id.startswith(_REBASE_ID_PREFIX))
+    step_count = sum(each.generation == number for each in receipts)
+    step_rate = min(step_weight * step_count / distance, MAX_MAGNITUDE) if distance else 0.0
+    rounds = tuple(first_round for first_round, _ in saved.publishers)
+    return Training(distance, old.clock, _has_trained(old), step_rate, tuple(peer_ids), rounds)
 
 
 def _convert_holding(old: State, state: ShareState, blobs: BlobEncoders) -> None:
@@ -122,19 +138,50 @@ def _convert_holding(old: State, state: ShareState, blobs: BlobEncoders) -> None
         state.upgrade.add_share(share)
         blobs[share.blob_name] = lambda: BLOCKS_SERIALIZER.encode(_list_blocks(old, share.weight_units, masses))
 
-    def create_share(label: int, weight_units: int, lane: Lane = Lane.MODEL) -> OpenShare:
-        return OpenShare(create_entry_id(author_id, label), weight_units, lane, number, old.stripe_count)
+    def create_share(label: int, weight_units: int) -> OpenShare:
+        return OpenShare(create_entry_id(author_id, label), weight_units, Lane.MODEL, number, old.stripe_count)
 
     join = create_share(upgrade_state.JOIN_LABEL, holding.weight + provisional_units)
     add_share(replace(join, update_indexes=(0, old.receipts.count)), pending, holding.sums, kept)
-    if updates:
-        add_share(
-            replace(create_share(upgrade_state.UPDATES_LABEL, 0, Lane.UPDATE), update_indexes=update_indexes), updates
-        )
+    if updates and update_indexes:
+        # Copies of the directory whose first unpublished update differs have different updates.
+        entry_id = create_entry_id(compute_id(author_id, update_indexes[0]), upgrade_state.UPDATES_LABEL)
+        add_share(OpenShare(entry_id, 0, Lane.UPDATE, number, old.stripe_count, update_indexes=update_indexes), updates)
     if provisional_units:
         add_share(replace(create_share(upgrade_state.REPAYMENT_LABEL, -provisional_units), is_repayment=True), withheld)
     state.upgrade.claims.append(WeightClaim(join.entry_id, holding.weight - old.ledger.joined_weight, number))
     blobs[upgrade_state.ESTIMATE_BLOB_NAME] = lambda: [_restore_negative_zeros(old, state.replica).tobytes()]
+
+
+def _convert_unpublished_updates(old: State, state: ShareState, blobs: BlobEncoders) -> None:
+    """A trained model replaces the mass that `_convert_holding` puts into the join, and that of an owner's sums.
+
+    So keep a trainer's last step as far as it was not sent, and note which updates may have been lost in such mass.
+    """
+    directory, holding, count = state.upgrade.directory, old.holding, old.receipts.count
+    assert directory is not None
+    publications = old.publications.values()
+    # Pairs has no publications.
+    is_unpublished = bool(holding.private_stripe_bits or old.training.pending_norm)
+    first_index = directory.published_count + 1 if publications else count + 1 - is_unpublished
+    if not 0 < first_index <= count:
+        return
+    unsent = {index: mass for index, mass in holding.pending.items() if holding.private_stripe_bits >> index & 1}
+    was_sent = not unsent or any(each.doubts or each.sent_count >= first_index for each in publications)
+    was_sent |= any(channel.is_upload and outbox.shares for channel, outbox in old.outboxes.items())
+    receipt = next(reversed(old.receipts.recent.values()))
+    is_step = _has_trained(old) and old.is_last_update_step and not receipt.update_id.startswith(_REBASE_ID_PREFIX)
+    if unsent and is_step and receipt.scale:
+        delta = np.zeros(old.schema.size)
+        for index, mass in unsent.items():
+            old.stripes[index].select(delta)[:] = mass / (to_float(old.joined_weight) * receipt.scale)
+        blobs[upgrade_state.STEP_BLOB_NAME] = lambda: [delta.tobytes()]
+        step_weight = state.replica.joins[state.replica.join_id].step_weight
+        directory.step = OldStep(receipt.update_id, count, receipt.round_index, step_weight)
+        state.receipts.recent[receipt.update_id] = replace(receipt, is_scale_exact=False)
+    is_kept = first_index == count if directory.step else _find_plain_updates(old) is not None
+    if was_sent or not is_kept:
+        directory.unconfirmed_indexes = first_index, count
 
 
 def _restore_negative_zeros(old: State, replica: ReplicaState) -> Array:
@@ -168,13 +215,21 @@ def _is_trainer(old: State) -> bool:
     return is_rebasing or _has_trainer_checkpoint(old)
 
 
+def _has_trained(old: State) -> bool:
+    """A peer that has had a plain update did not rebase, but has the model of the trainers that it has mixed with."""
+    return _is_trainer(old) or old.training.distance.has_trainer
+
+
 def _count_published_updates(old: State) -> int:
     publications = [old.publications.get(each.index, StripePublication()) for each in old.stripes]
     return min(min([each.published_count, *(doubt.start for doubt in each.doubts)]) for each in publications)
 
 
 def _find_plain_updates(old: State) -> IndexRange | None:
-    """Return the indexes of the updates that may be unpublished, or None if there are none or they are steps."""
+    """Return the indexes of the updates that may be unpublished, or None if there are none.
+
+    The steps of a swarm that only averaged are among them, and those of a trained swarm are not.
+    """
     first_index = _count_published_updates(old) + 1
-    is_step = old.is_last_update_step or _has_trainer_checkpoint(old)
+    is_step = _has_trained(old) and (old.is_last_update_step or _has_trainer_checkpoint(old))
     return (first_index, old.receipts.count) if first_index <= old.receipts.count and not is_step else None

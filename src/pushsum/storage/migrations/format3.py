@@ -22,8 +22,8 @@ from pushsum.storage.migrations.format3_steps import apply_step_record, convert_
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
 
-# The index of the word with `Join.peer_id`, which the rows of format 3 lack.
-_PEER_ID_INDEX = 5
+# The rows of joins in format 3 lack `Join.peer_id` and the high half of the generation number: 12 bytes at this offset.
+_NEW_FIELDS_OFFSET, _NEW_FIELDS_SIZE = 40, 12
 
 
 def migrate_format3(snapshot: Payload, batches: Iterator[Payload], _: BlobLoader) -> tuple[ShareState, BlobEncoders]:
@@ -60,4 +60,7 @@ def convert_state(state: ShareState) -> ShareState:
 
 
 def _convert_joins(joins: JoinMap) -> JoinMap:
-    return JoinMap(np.insert(joins.rows, _PEER_ID_INDEX, 0, axis=1).tobytes(), joins.word_count + 1)
+    rows = np.insert(joins.rows.view(np.uint8), [_NEW_FIELDS_OFFSET] * _NEW_FIELDS_SIZE, 0, axis=1)
+    # A row is a whole number of words, and no longer than its longest name needs.
+    size = rows.shape[1] + 4 if rows[:, -4:].any() else rows.shape[1] - 4
+    return JoinMap(np.pad(rows, ((0, 0), (0, 4)))[:, :size].tobytes(), size // 8)

@@ -5,13 +5,17 @@ from typing import Annotated
 
 from pushsum.base.arrays import Buffer
 from pushsum.base.constraints import MaxLength, Range
+from pushsum.base.documents import MAX_DOCUMENT_NUMBER
 from pushsum.base.weights import SignedPeerUnits
 
 NOTICE_BUCKET_COUNT = 1024
 MAX_NOTICE_COUNT = 2048
 UNKNOWN_NUMBER = -1
+MAX_MAGNITUDE = 1e100
 ShareNumber = Annotated[int, Range(UNKNOWN_NUMBER, 2**63 - 2)]
+GenerationNumber = Annotated[int, Range(0, MAX_DOCUMENT_NUMBER)]
 _Digest = Annotated[int, Range(0, 2**64 - 1)]
+_Magnitude = Annotated[float, Range(0, MAX_MAGNITUDE)]
 _ChannelKey = tuple[Annotated[int, Range(-(2**128), 2**128)], _Digest]
 
 
@@ -23,7 +27,13 @@ class WeightNotice:
     announced_at: Annotated[int, Range(0, 2**62)]
     surplus_units: SignedPeerUnits
     # The generation of the old directory.
-    generation_number: Annotated[int, Range(0, 2**32 - 1)]
+    generation_number: GenerationNumber
+    # `Training.step_rate` of the old directory, and its `Training.distance` if its model has been averaged. Or 0.
+    step_rate: _Magnitude = 0.0
+    averaged_distance: _Magnitude = 0.0
+    # Those of the `OldDirectory`, which tell its copies apart. Both are 0 for a share, and if 0.5 has announced it.
+    digest: _Digest = 0
+    update_count: Annotated[int, Range(0, 2**62)] = 0
 
     def merge(self, other: "WeightNotice") -> "WeightNotice":
         return min(self, other)
@@ -59,6 +69,8 @@ class NoticeList:
 @dataclass(frozen=True, slots=True)
 class NoticeDigest:
     digest: _Digest
+    # Whether it follows the last `NoticeList` of a reply to a `NoticeRequest`.
+    is_reply: bool = False
 
 
 @dataclass(frozen=True, slots=True)

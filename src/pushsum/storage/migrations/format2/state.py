@@ -134,7 +134,8 @@ class TrainingDistance:
     reverted: Any = None
     diluted: Any = None
     uncounted_round: Any = None
-    publishers: Any = None
+    # For the last periods with training, the first swarm round and the id of a peer.
+    publishers: tuple[tuple[int, int], ...] = ()
     provisional: float = 0.0
     copied: Any = None
     late: float = 0.0
@@ -149,7 +150,8 @@ class SavedDistance:
     published_at: Any = None
     concurrent_range: Any = None
     settled: Any = None
-    pending_norm: Any = None
+    # Positive while the peer has an update that it does not know to be published.
+    pending_norm: float = 0.0
     pending_round: Any = None
     returned_at: Any = None
 
