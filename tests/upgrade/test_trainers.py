@@ -7,9 +7,9 @@ import numpy as np
 import pytest
 
 from pushsum.accounts.branches import Branch, Progress
-from pushsum.storage.share_format import SHARE_FORMAT
-from pushsum.storage.store import read_state
-from pushsum.upgrade.old_branch import Recency, build_branch_record
+from pushsum.base.saved_clock import SavedClock
+from pushsum.upgrade.old_branch import OldSide, Recency, build_branch_record
+from pushsum.upgrade.state import Training
 from tests.upgrade.support import UpgradedSwarm, list_fixture_names, load_fixture
 
 TRAINER_NAMES = list_fixture_names("trainers")
@@ -90,9 +90,11 @@ def test_training_on_both_releases_merges_by_the_steps_of_each(name, step_count,
 
 @pytest.mark.parametrize("name", list_fixture_names("load", "suspended"))
 def test_a_directory_that_only_averaged_installs_no_branch(name):
-    assert all(
-        read_state(disk, SHARE_FORMAT).upgrade.directory.training is None for disk in load_fixture(name)[0].values()
-    )
+    disks, expected = load_fixture(name)
+    swarm = UpgradedSwarm(mixing=expected["mixing"])
+    swarm.start_peers(disks)
+    assert swarm.run_rounds(20, lambda: all(each.get_status().is_current for each in swarm.list_running()))
+    assert not any(each.get_status().has_trained for each in swarm.list_running())
 
 
 def install_models(recencies):
@@ -100,7 +102,7 @@ def install_models(recencies):
     progress = Progress({})
     for index, recency in recencies:
         values = np.full(3, float(index))
-        if record := build_branch_record(progress, 0, values, recency, []):
+        if record := build_branch_record(progress, 0, values, OldSide(Training(0.0, SavedClock()), recency)):
             progress = progress.install_branch(Branch(record.header, values))
     (branch,) = progress.branches.values()
     return branch.values[0]
