@@ -15,7 +15,7 @@ An entry's id is a hash of old ids, so two copies of a directory or of a share c
 |---|---|---|
 | Weight | The held weight, topped up to the joined weight at the directory's own estimate. A signed entry takes that back once announced surpluses cover it, in the order of announcement. | The held weight alone gives suspended phones a divisor of 0, or magnifies their updates. Weightless corrections need a reference vector that all peers share. Repaying in proportion needs many uploads, and can undershoot the divisor. |
 | Open shares | Replicate only the questions and their answers. | Listing all cursors in the join: a peer in pairs has one for every partner that it has had. Asking the receiver directly needs both online together. |
-| Trainers | One chain of progress, whose height orders models by trained distance, then by round. Its weight is the old trainer's steps since the installed model. | Averaging lets a sleeper pull the swarm back. A weight of 0 discards nights of old training once the upgraded peers take a step. An infinite one does the reverse. |
+| Trainers | One chain of progress, whose height orders models by trained distance, then by round. Its weight is [estimated from the distance](bugs/L382-old-training-dropped.md) since the installed model. | Averaging lets a sleeper pull the swarm back. A weight of 0 discards nights of old training once the upgraded peers take a step. An infinite one does the reverse. |
 | Swarms that only average | No branch, so their average stays exact. | A branch for every directory would replace the average by one estimate. |
 
 Replay dropped the accounts and the fork evidence, which change no mass. It therefore no longer checks that the accounts explain the weight.

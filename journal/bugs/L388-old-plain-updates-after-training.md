@@ -1,0 +1,15 @@
+# L388: the old side's later plain updates do not count whole once the new side has trained (open)
+
+**Found by.** Reading the upgrade, while fixing [L382](L382-old-training-dropped.md).
+
+**Symptom.** A swarm that only averaged starts to upgrade, and an upgraded peer saves the first step. Plain updates that the old side has published, and that no upgraded directory had, never count.
+If the old side trains too, they count with the weight of its training.
+
+**Cause.** An old directory has one mass, in which joined models and published updates cannot be told apart. A trained swarm ignores joined models.
+
+**Argument.** The right entry is that mass minus its weight times the average from which the new side began to train. No peer keeps that average, only a sketch of it, and keeping it would cost every phone a model for as long as an old
+directory may return. If the old side has trained too, its model is a sum of steps and plain updates whose parts it never recorded. No attempt was built.
+
+**What changed.** The receipts of such a directory have `is_scale_exact=False`, and never become final. Its updates that it had not sent count whole.
+
+**Test.** `test_plain_updates_of_the_old_side_count_whole_after_the_new_side_has_trained` is expected to fail.

@@ -1,0 +1,163 @@
+"""Rolling upgrades in which both releases keep running. record_rollout.py has written the archives."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from pushsum.base.weights import to_units
+from tests.upgrade.rollout_search import Rollout, measure_progress
+
+DIRECTORY = Path(__file__).with_name("rollouts")
+NEW_STEP = [0.0, 1.0, 0.0]
+
+
+@pytest.mark.parametrize("path", sorted(DIRECTORY.iterdir()), ids=lambda path: path.stem)
+def test_a_rollout_keeps_the_receipts_and_the_training_of_both_sides(path):
+    Rollout(path).run()
+
+
+def start_rollout(seed, names):
+    """Return the rollout `seed` from 0.4, after the directories `names` have upgraded."""
+    rollout = Rollout(DIRECTORY / f"1d0bd08-{seed}.txz")
+    upgrade_peers(rollout, names)
+    return rollout
+
+
+def upgrade_peers(rollout, names):
+    rollout.swarm.start_peers({name: rollout.disks[name] for name in names})
+    return rollout.wait_for_agreement()
+
+
+def get_old_progress(rollout, name):
+    return measure_progress(rollout.expected["peers"][name]["estimate"])[0]
+
+
+def submit_step(rollout, name):
+    return rollout.swarm.submit_update(name, rollout.flatten_tensor(name, np.resize(NEW_STEP, 12)), step_weight=1.0)
+
+
+@pytest.mark.parametrize("order", ["bca", "cab", "ebc"])
+def test_the_old_sides_training_counts_whichever_directory_brings_it(order):
+    """The hosts "a" and "b" have no step of their own. The old side has 34 times the step weight of the new."""
+    rollout = start_rollout(61, "fd")
+    submit_step(rollout, "f")
+    start = rollout.wait_for_agreement()[0]
+    for name in order:
+        progress = upgrade_peers(rollout, name)[0]
+    assert (progress - start) / (get_old_progress(rollout, "b") - start) > 0.9
+
+
+def test_a_long_training_on_the_new_side_outweighs_a_short_one_on_the_old():
+    rollout = start_rollout(18, "bd")
+    for _ in range(40):
+        rollout.swarm.submit_update("d", rollout.flatten_tensor("d", np.resize(NEW_STEP, 12)), step_weight=5.0)
+        rollout.swarm.run_rounds(2)
+    before = rollout.wait_for_agreement()[1]
+    assert 0.8 < upgrade_peers(rollout, "ae")[1] / before < 1
+
+
+def test_a_phone_that_slept_does_not_pull_back_hosts_that_once_had_a_plain_update():
+    rollout = start_rollout(61, "ab")
+    assert upgrade_peers(rollout, "f")[0] == pytest.approx(get_old_progress(rollout, "b"), rel=1e-3)
+
+
+def test_a_trained_old_model_outweighs_the_first_step_of_new_installations():
+    rollout = Rollout(DIRECTORY / "1d0bd08-61.txz")
+    swarm, schema = rollout.swarm, rollout.read_schema()
+    for name in "gh":
+        swarm.add_new_peer(name, np.ones(schema.size), schema)
+    swarm.run_rounds(5)
+    submit_step(rollout, "g")
+    assert rollout.wait_for_agreement()[1] > 0
+    assert upgrade_peers(rollout, "b")[0] > 0.9 * get_old_progress(rollout, "b")
+
+
+def test_a_peer_that_leaves_at_once_passes_on_the_newest_model():
+    rollout = start_rollout(61, "fd")
+    rollout.swarm.start_peer("b", rollout.disks["b"])
+    rollout.remove_peer("b")
+    assert rollout.wait_for_agreement()[0] == pytest.approx(get_old_progress(rollout, "b"), rel=1e-3)
+
+
+def test_a_newer_old_model_does_not_make_a_saved_step_stale():
+    rollout = start_rollout(61, "fd")
+    receipt = submit_step(rollout, "d")
+    rollout.swarm.devices["d"].stop()
+    rollout.swarm.run_rounds(40)
+    upgrade_peers(rollout, "b")
+    rollout.swarm.restart_peer("d")
+    assert rollout.wait_for_agreement()[1] > 0
+    assert rollout.swarm.devices["d"].get_receipt(receipt.update_id).scale > 0
+
+
+@pytest.mark.parametrize("has_later_step", [False, True])
+def test_an_unsent_step_counts_as_its_receipt_says(has_later_step):
+    rollout = start_rollout(31, "ab")
+    device = rollout.swarm.start_peer("g", rollout.disks["g"])
+    later = has_later_step and submit_step(rollout, "g")
+    assert not device.get_receipt(rollout.pending_ids["g"]).is_scale_exact
+    progress = rollout.wait_for_agreement()
+    distances = {rollout.pending_ids["g"]: progress[2]} | ({later.update_id: progress[1]} if later else {})
+    for update_id, moved in distances.items():
+        receipt = device.get_receipt(update_id)
+        assert receipt.is_final and receipt.is_scale_exact
+        fraction = device.state.joined_weight / device.state.replica.get_weight_units(0)
+        assert 0 < moved == pytest.approx(receipt.scale * fraction, rel=0.05)
+
+
+def test_an_unsent_step_is_dropped_with_the_scale_0_once_it_is_stale():
+    rollout = start_rollout(31, "ab")
+    rollout.swarm.install_settings("a", 1, staleness_limit_rounds=4)
+    for _ in range(6):
+        submit_step(rollout, "a")
+        rollout.swarm.run_rounds(2)
+    assert upgrade_peers(rollout, "g")[2] == pytest.approx(0, abs=1e-3)
+    receipt = rollout.swarm.devices["g"].get_receipt(rollout.pending_ids["g"])
+    assert (receipt.scale, receipt.is_scale_exact, receipt.is_final) == (0, True, False)
+
+
+def test_an_unsent_step_counts_once_if_two_copies_of_its_directory_upgrade():
+    rollout = start_rollout(31, "abg")
+    before = rollout.wait_for_agreement()
+    copy = rollout.swarm.start_peer("h", Rollout(DIRECTORY / "1d0bd08-31.txz").disks["g"])
+    assert rollout.wait_for_agreement()[2] == pytest.approx(before[2], rel=0.01)
+    assert not copy.get_receipt(rollout.pending_ids["g"]).is_scale_exact
+
+
+def test_a_step_that_an_old_owner_had_not_published_has_no_exact_scale():
+    rollout = start_rollout(61, "fde")
+    device = rollout.swarm.devices["e"]
+    receipt = device.get_receipt(next(reversed(device.state.receipts.recent)))
+    assert not (receipt.is_scale_exact or receipt.is_final)
+    assert device.call(lambda core, now: core.has_mixed(receipt.update_index, now))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L387: the first copy of an old directory counts")
+def test_the_weight_is_exact_if_a_backup_upgrades_before_its_original():
+    rollout = Rollout(DIRECTORY / "1d0bd08-17.txz")
+    key = next(each for each in rollout.disks if each.endswith("backup"))
+    rollout.swarm.start_peer("host0", rollout.disks.pop(key))
+    original = rollout.disks.pop(name := key.removesuffix("backup"))
+    upgrade_peers(rollout, rollout.disks)
+    rollout.swarm.start_peer(name, original)
+    rollout.swarm.run_rounds(20)
+    assert rollout.swarm.devices[name].state.replica.get_weight_units(0) == to_units(sum(rollout.weights.values()))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L388: a trained swarm ignores the old side's mass")
+def test_plain_updates_of_the_old_side_count_whole_after_the_new_side_has_trained():
+    rollout = Rollout(DIRECTORY / "1d0bd08-92.txz")
+    names = [each["name"] for each in rollout.expected["phases"]]
+    upgrade_peers(rollout, names[:2])
+    rollout.swarm.submit_update(names[0], rollout.flatten_tensor(names[0], np.zeros(12)), step_weight=1.0)
+    rollout.wait_for_agreement()
+    upgrade_peers(rollout, names[2:])
+    target = rollout.masses[0] / sum(rollout.weights.values())
+    assert np.allclose(rollout.read_tensor(names[0]), target, rtol=1e-2)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W389: the old side's mass is out of reach")
+def test_a_current_estimate_has_the_mass_of_the_directories_that_have_not_upgraded():
+    rollout = start_rollout(92, "gb")
+    assert np.allclose(rollout.read_tensor("g"), rollout.masses[0] / sum(rollout.weights.values()), rtol=1e-2)
