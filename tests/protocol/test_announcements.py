@@ -9,6 +9,7 @@ from pushsum.accounts import recent_authors
 from pushsum.wire.messages.offers import OfferList
 from tests.protocol.faults import get_value, record_messages, set_owner
 from tests.protocol.support import FixedWorkload, create_swarm, list_owners
+from tests.training.simulated_peer import Phone
 
 NAMES = "abcd"
 
@@ -148,6 +149,14 @@ def test_a_trainer_that_makes_a_step_a_round_sends_only_the_offers_of_its_steps(
     ]
     assert len(offers) >= 10 * len(NAMES)
     assert [each for each in offers if each.announcement and not each.manifest] == []
+
+
+def test_a_closed_trainer_leaves_the_divisor_although_its_peer_runs(monkeypatch):
+    swarm = start_swarm()
+    Phone(monkeypatch, swarm, "b").trainer.close()
+    swarm.run_rounds(1)
+    finish_jobs(swarm, "a")
+    assert get_value(swarm, "owner") == pytest.approx(1)
 
 
 def test_a_copy_of_a_trainer_is_in_the_divisor_of_its_inherited_step_once():

@@ -218,6 +218,7 @@ class _JobTrainer(TrainerCore[Any]):
         return end_reason
 
     def finish_job(self, end_reason: JobEndReason, schedule: WakeSchedule | None) -> JobResult[Any]:
+        self._withdraw_announcement()
         if end_reason in (JobEndReason.MAX_ROUND_COUNT, JobEndReason.NO_EXAMPLES) and not self._stop_event.is_set():
             with self._tolerate_unavailable_peer():
                 self._load_published_estimate()

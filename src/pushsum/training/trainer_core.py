@@ -79,7 +79,7 @@ class TrainerCore(abc.ABC, Generic[Model]):
         # Event totals. docs/training.md lists them.
         self.counters: Counter[str] = Counter()
         self._owned_peer: Peer | None = None
-        self._is_suspended = False
+        self._is_suspended = self._is_announced = False
         self._waiter = Waiter(interrupt_event or threading.Event(), is_remote=not isinstance(peer, Peer))
         with self._waiter.finish_saving_calls():
             session = PeerSession(peer, self._waiter)
@@ -276,6 +276,7 @@ class TrainerCore(abc.ABC, Generic[Model]):
         if not self._is_forked():
             # `suspend` has sent them within its timeout.
             if not self._is_suspended:
+                self._withdraw_announcement()
                 self._monitor.metrics.flush_values()
             if self._owned_peer:
                 self._owned_peer.close(_CLOSE_AFTER_SUSPEND_TIMEOUT_S if self._is_suspended else CLOSE_TIMEOUT_S)
@@ -339,7 +340,16 @@ class TrainerCore(abc.ABC, Generic[Model]):
         if not (self._waiter.interrupt_event.is_set() or self._monitor.status.is_throttled):
             # The next step reports a peer that has stopped.
             with contextlib.suppress(PeerStateError, PeerUnavailableError):
+                self._is_announced = True
                 self._waiter.run_call(partial(self.peer.announce_step_weight, self._weight))
+
+    def _withdraw_announcement(self) -> None:
+        """No further step follows. If the peer does not answer at once, the announcement expires."""
+        if self._is_announced:
+            waiter, self._is_announced = self._waiter, False
+            ignored = contextlib.suppress(CallInterruptedError, PeerStateError, PeerUnavailableError)
+            with waiter.limit_calls(waiter.read_clock()), waiter.finish_saving_calls(), ignored:
+                waiter.run_call(partial(self.peer.announce_step_weight, 0.0))
 
     def _finish_interval(self) -> None:
         monitor, settings, waiter = self._monitor, self.settings, self._waiter
