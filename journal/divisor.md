@@ -56,3 +56,17 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 - A block with a late step is divided by the greatest cohort since its base. A phone that returns in the evening with a step of the morning thus shortens that block to the night's divisor.
 - A withdrawal that is lost, as when the owner stops at the same moment, shortens the steps of one base, if those follow within K rounds.
 - Stripes whose owners know different trainers have different divisors. After a failover that lasts for the steps of one base, where it lasted for 2.5 rounds.
+- The owner's table takes about 25 ms of a server core for 20,000 offers, and 20 to 60 ms for a block. An offer grows from 58 to 66 bytes, and a steady trainer sends one for each step, where it sent two. A transfer passes on 21 bytes a trainer.
+
+In the simulator, 24 trainers with weights from 200 to 2,000 each made a step of 1 a round, for 80 rounds. The table has the model's progress a round, for three seeds.
+A trainer that stops is absent for 5 rounds, and the cohort's padding and failovers cost both rules alike.
+
+| Load | Former rule | This rule |
+|---|---|---|
+| Steady | 1.00 | 1.00 |
+| Each is killed once in 360 rounds | 0.99 | 0.98 to 0.99 |
+| Each suspends once in 18 rounds | 0.93 to 0.94 | 0.89 to 0.92 |
+| Each is killed once in 18 rounds | 0.70 to 0.76 | 0.59 to 0.67 |
+| Each step's weight is drawn anew, within 50% of its mean | 1.00 | 0.84 |
+
+In the last row, a step counts with the lesser of its own weight and the one announced, while the divisor has reserved the latter. An application avoids that by announcing each step's real weight when it begins.
