@@ -18,3 +18,7 @@ where one entry brings its weight together with the adopted mass. Until then it 
 **Test.** `tests/engine/test_generation_joins.py`.
 
 **Cost.** One record and one sync at a peer's first contact. A newcomer that meets only peers that have yet to switch is a member of their generation, and divides the next one's updates as they do.
+
+**Still open.** The fault search found this case, which the fix has added. A directory is copied before it has met any peer. The copy shares the join, and the original first meets the swarm in a later generation.
+Its weight then divides that generation's plain updates twice. The original cannot know of the copy before it has the map of joins, and it might never get that from behind a partition.
+Treating every restarted peer's join as shared would bring the dilution back for a first download that is interrupted, which is far more common. See `test_a_copy_of_an_unshared_join_adds_no_weight`.

@@ -1,12 +1,14 @@
 """A peer that joins a trained swarm does not move its model, in any generation."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from pushsum.base.weights import to_units
 from pushsum.wire.messages.offers import OfferList
-from tests.protocol.faults import assert_stays_within, drop_messages, get_value
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, wait_until
+from tests.protocol.faults import assert_stays_within, drop_messages, expect_failure, get_value
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, restart_peer, wait_until
 
 
 @pytest.mark.parametrize("generation_count", [0, 1])
@@ -59,3 +61,43 @@ def test_a_peer_that_returns_with_an_unsent_join_does_not_magnify_updates():
     train_next_generation(swarm)
     swarm.devices["late"].start()
     assert_stays_within(swarm, 2.5, 2.5, 12, "abc")
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    "has_update", [False, pytest.param(True, marks=expect_failure("W325: its update and its join are one sum"))]
+)
+def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(is_restarted, has_update):
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    swarm.submit_update("a", {"w": np.full(8, 3.0)})
+    swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
+    swarm.run_rounds(8)
+    swarm.add_host("lone", [])
+    add_peer(swarm, "lone", 7.0, weight=3.0)
+    if has_update:
+        swarm.submit_update("lone", {"w": np.zeros(8)})
+    swarm.run_rounds(5)
+    assert swarm.devices["lone"].state.replica.get_weight_units(0) == to_units(3)
+    caller, callee = (swarm.devices[name] for name in (("lone", "a") if is_restarted else ("a", "lone")))
+    caller.config = replace(caller.config, seeds=(callee.config.address,))
+    restart_peer(swarm, caller.name)
+    assert_stays_within(swarm, 3, 3, 20, "abc")
+    assert get_value(swarm, "lone") == pytest.approx(3, rel=1e-3)
+    assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(6)
+
+
+@expect_failure("W324: the original cannot know that its copy has shared the join")
+def test_a_copy_of_an_unshared_join_adds_no_weight():
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    swarm.add_host("original", ["a"])
+    swarm.network.set_offline("original", True)
+    add_peer(swarm, "original")
+    swarm.add_host("copy", ["a"])
+    swarm.restore_backup(swarm.take_backup("original"), "copy")
+    swarm.devices["copy"].start()
+    swarm.run_rounds(8)
+    train_next_generation(swarm)
+    swarm.network.set_offline("original", False)
+    restart_peer(swarm, "original")
+    swarm.run_rounds(12)
+    assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(4)

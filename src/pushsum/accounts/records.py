@@ -157,6 +157,11 @@ class JoinSharingChanged:
 
 
 @dataclass(frozen=True, slots=True)
+class JoinUnsettled:
+    """Drops the accounts, which have only this peer's join, and which no other peer has. A new join follows."""
+
+
+@dataclass(frozen=True, slots=True)
 class PeerIdReplaced:
     """This disk is a copy. It gives up its accounts, and doubts its entries, which the other copy may send too."""
 
@@ -278,6 +283,7 @@ ReplicaRecord = (
     | JoinSharingChanged
     | MoveDecided
     | RemainderAdded
+    | JoinUnsettled
 )
 
 
@@ -338,6 +344,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             state.move = None
         case GenerationStarted(number, schema, model):
             state.start_generation(number, schema, model)
+        case JoinUnsettled():
+            state.start_generation(state.generation_number, state.schema, state.base)
         case JoinSharingChanged(is_shared):
             state.is_join_shared = is_shared
         case AdoptionAdded(index, data):

@@ -4,6 +4,7 @@
 requests of other peers, this peer's offers, its role as an owner, and last the reports of all that has changed.
 """
 
+import enum
 import math
 import random
 from collections import Counter
@@ -22,6 +23,7 @@ from pushsum.accounts.records import (
     EntrySealed,
     JoinSharingChanged,
     JoinsMerged,
+    JoinUnsettled,
     PeerIdReplaced,
     ReplicaRecord,
 )
@@ -75,6 +77,16 @@ from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 _MAX_LONE_PASS_COUNT = 8
 
 
+class _FirstContact(enum.Enum):
+    """Whether another peer may have the accounts that this one has opened before it knew any."""
+
+    # It has connected, but has neither received a report nor answered a request for a block.
+    OPEN = enum.auto()
+    # That first report was of a trained swarm, and it has still answered no such request.
+    TRAINED = enum.auto()
+    PAST = enum.auto()
+
+
 class Engine:
     def __init__(
         self,
@@ -124,6 +136,7 @@ class Engine:
         self._min_label = get_clock_label(wall_time)
         self._has_adopted, self._model_digest = False, state.compute_joined_digest()
         self._counted_sync_at = -math.inf
+        self._first_contact = _FirstContact.PAST
         self._pace = Pace(context)
         self._neighbors = neighbors = Neighbors(context, list_contacts)
         self._joins = JoinGossip(context, neighbors, is_name_revoked)
@@ -266,6 +279,20 @@ class Engine:
         self._joins.recompute_digest()
         self._context.clock.schedule(self._context.clock.now)
 
+    def try_unsettle_join(self) -> Array | None:
+        """If this peer has settled its join alone, and has just met a trained swarm, undo that and return its model.
+
+        Only its weight would count there, and dilute the updates. The caller must join again, with a new engine.
+        """
+        if self._first_contact is not _FirstContact.TRAINED:
+            return None
+        self._first_contact = _FirstContact.PAST
+        if self.has_trained or not any(each.by_id for each in self._context.state.accounts):
+            return None
+        model = self.get_estimate()
+        self._context.save_record(JoinUnsettled())
+        return model
+
     def renew_unshared_join(self) -> None:
         """After a switch of generation, join again if no other peer has this peer's join.
 
@@ -354,6 +381,7 @@ class Engine:
                 connection.can_mix = False
                 return
             context.save_record(JoinSharingChanged(True))
+            self._first_contact = _FirstContact.OPEN
         if len(self._neighbors.linked) < 2:
             self._neighbors.handle_connected()
         if connection.is_outbound:
@@ -365,6 +393,10 @@ class Engine:
         The caller has checked its ranges. Raise ProtocolError if it is invalid.
         """
         match message:
+            case NeighborReport() if self._first_contact is _FirstContact.OPEN and message.stripes:
+                has_trained = any(each.version.heads for each in message.stripes)
+                self._first_contact = _FirstContact.TRAINED if has_trained else _FirstContact.PAST
+                self._reporter.handle_report(connection, message)
             case NeighborReport():
                 return self._reporter.handle_report(connection, message)
             case Renewal():
@@ -495,6 +527,8 @@ class Engine:
             self._reporter.request_probe(holder.peer_id)
 
     def _handle_request(self, request: Request[CallBody]) -> None:
+        if not isinstance(request.body, JoinsRequest):
+            self._first_contact = _FirstContact.PAST
         match body := request.body:
             case CatchUpRequest():
                 self._stripes[body.stripe_index].replica.handle_request(request, body)

@@ -1,0 +1,16 @@
+# W325: a peer that started without seeds diluted a trained swarm's plain updates (fixed, unless it has saved an update)
+
+**Found by.** The design of steps listed it as a limit.
+
+**Symptom.** A host of weight 3 started without seeds, and was then reached by a trained swarm of weight 3. An earlier plain update fell to half of its size.
+
+**Cause.** The host had settled its own join. Once a swarm has trained, only the weight of a joined model counts. A newcomer with seeds first replaces its model by the average of the updates, but this entry was already final.
+
+**Fix.** A peer knows whether any other [may have its join](W324-joins-across-a-generation.md). If its very first report is of a trained swarm, no other peer has its accounts yet. It drops them, and joins again like a newcomer.
+
+**Still open.** A peer that has saved an update while alone, or that first meets an untrained peer, is a side of a partition: its join is final, and other disks may have it.
+Adding the missing mass afterwards is the compensation that [W324](W324-joins-across-a-generation.md) removed. Its size depends on which updates preceded the join, which no account records.
+
+**Test.** `test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm` in `tests/engine/test_generation_joins.py`. Its cases with an update are expected to fail.
+
+**Cost.** Such a peer reconnects once.
