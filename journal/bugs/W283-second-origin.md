@@ -50,10 +50,23 @@ A receipt is computed from the discarded labels when it is read. So it is right 
   It stays for that case.
 - **A step is rarely discarded in one stripe and dropped in another.** That is the usual end of the last step before a heal. Its receipt first kept half of its scale.
 
+## One verdict for the whole model
+
+An independent tester (a language model) pointed out that each stripe compared only its own values. Two sides with the same pretrained layers and different random heads were averaged in some stripes,
+and one was discarded in the others. The first block with steps now records the sketch of every stripe, and origins are compatible only if all of those are. That costs 1 kB in a branch's header.
+See `test_sides_whose_origins_differ_in_one_stripe_are_averaged_in_none`.
+
 ## Still open
 
 - If no seed knows of the training and the newcomers have the same initial model, nothing distinguishes them from a side of a partition at the start. They count by their step weight.
+  No rule can tell them apart: the same headers and messages arise if the swarm splits before its first step, and then the promise is that average.
+- The losing side's final steps are dropped. They are deltas on another network, whose units are in another order, so neither adding nor averaging them keeps what they have learned.
+  Refusing to merge would keep both models, but connected peers would then never agree.
 - Stripes choose independently. They can differ if the younger side has about twice the older one's steps, or if both started together and their stripes' first blocks had other authors.
+  Letting stripe 0 decide was designed, but not built. Its verdict changes when a recent copy of the loser returns, and by then another stripe may have discarded that copy for good. So a peer would have to keep or refuse
+  the loser's branches instead of merging them, which changes replication and receipts.
+- A peer that has no branch yet compares each stripe's origin with its own model. Near the limit of 2%, its uploaded step can count in only some stripes.
+- `submit_update` checks the age and the generation of its `base`, but not its origin. A caller other than a trainer must watch `Status.origin_change_count`.
 - A model from an upgrade has no known origin, and is averaged with any other.
 
 **Test.** `tests/protocol/test_origins.py`, and `test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm`.

@@ -8,7 +8,8 @@ from pushsum.accounts.origins import BranchOrigin, are_compatible, subtract_labe
 from pushsum.accounts.parts import Part
 from pushsum.accounts.records import BranchInstalled
 from pushsum.accounts.sums import encode_values
-from tests.protocol.faults import expect_failure, record_messages, set_owner
+from pushsum.wire.messages.offers import OfferList
+from tests.protocol.faults import drop_messages, expect_failure, record_messages, set_owner
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -85,6 +86,42 @@ def test_sides_whose_origins_differ_only_slightly_are_averaged():
     swarm, old_steps, new_steps = create_sides(1, 3, new_model=1.004)
     swarm.network.heal()
     assert_model_becomes(swarm, (1 * 2.0 + 3 * 4.004) / 4)
+    assert all(list_scales(swarm, old_steps + new_steps))
+
+
+def test_sides_whose_origins_differ_in_one_stripe_are_averaged_in_none():
+    """Both have the same pretrained layers, and each its own random head."""
+    swarm = create_old_swarm(OLD_NAMES)
+    old_steps = train_peers(swarm, OLD_NAMES, 4)
+    swarm.network.set_partition(set(OLD_NAMES))
+    for name in NEW_NAMES:
+        swarm.add_host(name, [each for each in "ax" if each != name])
+        swarm.add_peer(name, model={"w": np.append(np.ones(60), np.full(4, -50.0))})
+    swarm.run_rounds(10)
+    new_steps = train_peers(swarm, NEW_NAMES, 2, -1.0)
+    swarm.network.heal()
+    assert_model_becomes(swarm, 5.0)
+    assert all(list_scales(swarm, old_steps)) and not any(list_scales(swarm, new_steps))
+
+
+@expect_failure("W283: each stripe compares its own step counts")
+def test_stripes_keep_the_same_origin_at_the_limit_of_the_step_counts():
+    swarm, _, _ = create_sides(1, 2)
+    # The step reaches only the stripe that its author owns.
+    drop_messages(swarm, OfferList)
+    submit_step(swarm, "y", 0.0)
+    swarm.run_rounds(3)
+    swarm.devices["y"].stop()
+    swarm.network.heal()
+    swarm.run_rounds(40)
+    assert np.ptp(swarm.devices["a"].get_estimate().tensors["w"]) < 0.01
+
+
+@expect_failure("W283: the average of two initializations is no trained model, so one side's steps are dropped")
+def test_final_steps_from_both_of_two_origins_keep_their_scales():
+    swarm, old_steps, new_steps = create_sides(1, 1)
+    swarm.network.heal()
+    swarm.run_rounds(40)
     assert all(list_scales(swarm, old_steps + new_steps))
 
 

@@ -30,7 +30,14 @@ from pushsum.accounts.author_divisors import MAX_DIVISOR, MIN_DIVISOR, AuthorDiv
 from pushsum.accounts.cohorts import Cohort, Cohorts, unite_cohorts
 from pushsum.accounts.increments import decode_increments, encode_increments
 from pushsum.accounts.manifest import Manifest, view_rows
-from pushsum.accounts.origins import BranchOrigin, are_compatible, find_first_step, is_first_kept, subtract_labels
+from pushsum.accounts.origins import (
+    BranchOrigin,
+    ModelSketch,
+    are_compatible,
+    find_first_step,
+    is_first_kept,
+    subtract_labels,
+)
 from pushsum.accounts.parts import Part, decode_parts
 from pushsum.accounts.recent_authors import RecentAuthors
 from pushsum.accounts.sums import Height, Heights, Identifier, WeightUnits
@@ -83,6 +90,8 @@ class StepBlock:
     increments: bytes = b""
     # None if it has no steps, or is of disk format 3.
     cohort: Cohort | None = None
+    # `BranchOrigin.model_sketch`, if its parent has no steps.
+    model_sketch: ModelSketch = ()
 
     def compress_manifest(self, parent: Manifest) -> "StepBlock":
         rest, increments = encode_increments(self.manifest, parent)
@@ -235,7 +244,7 @@ class Progress:
         }
         origin = parent.header.origin
         if origin is not None and block.manifest and not parent.header.manifest:
-            origin = replace(origin, first_step=find_first_step(block.manifest))
+            origin = replace(origin, first_step=find_first_step(block.manifest), model_sketch=block.model_sketch)
         divisor = block.divisor if block.manifest else parent.header.divisor
         statistics = parent.header.row_statistics
         if projector is not None and len(mass):

@@ -10,6 +10,7 @@ from typing import Annotated
 import numpy as np
 
 from pushsum.accounts.author_log import Label
+from pushsum.accounts.layout import MAX_STRIPE_COUNT
 from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.parts import Part
 from pushsum.accounts.sums import Identifier, compute_model_digest
@@ -23,15 +24,19 @@ _CHUNK_SIZE = 1 << 12
 _MAX_RELATIVE_DISTANCE = 0.02
 # An older origin is kept unless the younger one has over this many times its steps.
 _MAX_STEP_COUNT_RATIO = 2
+# Random projections of a stripe's values. Empty stands for unknown values.
+Sketch = Annotated[tuple[float, ...], MaxLength(_SKETCH_SIZE)]
+ModelSketch = Annotated[tuple[Sketch, ...], MaxLength(MAX_STRIPE_COUNT)]
 
 
 @dataclass(frozen=True, slots=True)
 class BranchOrigin:
     digest: Identifier
-    # Random projections of the values.
-    sketch: Annotated[tuple[float, ...], MaxLength(_SKETCH_SIZE)]
+    sketch: Sketch
     # The least label in the first block, and its author. A label is the wall time of its run, in all stripes alike.
     first_step: tuple[Label, Identifier] = (0, 0)
+    # The `sketch` of every stripe, so that all stripes judge two origins alike. The first block with steps sets it.
+    model_sketch: ModelSketch = ()
 
     @classmethod
     def from_values(cls, values: Array) -> "BranchOrigin":
@@ -52,8 +57,12 @@ def are_compatible(first: BranchOrigin | None, second: BranchOrigin | None) -> b
     """Return whether branches with these origins may be averaged. That of an upgraded model is None, for unknown."""
     if first is None or second is None:
         return True
-    limit = _MAX_RELATIVE_DISTANCE * max(map(abs, first.sketch + second.sketch), default=0.0)
-    return all(abs(left - right) <= limit for left, right in zip(first.sketch, second.sketch, strict=False))
+    return _are_close(first.sketch, second.sketch) and all(map(_are_close, first.model_sketch, second.model_sketch))
+
+
+def _are_close(first: Sketch, second: Sketch) -> bool:
+    limit = _MAX_RELATIVE_DISTANCE * max(map(abs, first + second), default=0.0)
+    return all(abs(left - right) <= limit for left, right in zip(first, second, strict=False))
 
 
 def is_first_kept(first: BranchOrigin, first_step_count: int, second: BranchOrigin, second_step_count: int) -> bool:

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from pushsum.accounts.branches import BranchHead, StepBlock
 from pushsum.accounts.cohorts import Cohort, find_peak_weight
+from pushsum.accounts.origins import BranchOrigin, Sketch
 from pushsum.accounts.step_log import MAX_REMAINDER_GAIN
 from pushsum.accounts.sums import Sum, encode_mass
 from pushsum.aggregation.collector import Collector, OpenCollection
@@ -170,6 +171,13 @@ class StepWriter(Collector):
         )
         return compute_divisor(active_weight, active_count, context.state.join_totals, cohort_count, new_count)
 
+    def _sketch_origin(self, stripe_index: int) -> Sketch:
+        state = self._context.state
+        if (progress := state.progress[stripe_index]).branches:
+            return progress.origin.sketch if progress.origin else ()
+        has_model = state.generation_number or state.get_weight_units(stripe_index)
+        return BranchOrigin.from_values(state.compute_origin(stripe_index)).sketch if has_model else ()
+
     def _find_own_head(self) -> BranchHead | None:
         heads = (branch.header.head for branch in self._replica.progress.branches.values())
         return next((head for head in heads if head.writer_id == self._context.incarnation), None)
@@ -193,4 +201,6 @@ class StepWriter(Collector):
         block = StepBlock(
             head, parents, total.manifest, total.header.weight_units, divisor, grids, projection, cohort=cohort
         )
+        if not self._replica.progress.manifest:
+            block = replace(block, model_sketch=tuple(map(self._sketch_origin, range(len(context.state.stripes)))))
         self._replica.save_own_step_block(block, encode_mass(values, bounds))
