@@ -9,9 +9,10 @@ from typing import TypeVar
 from pushsum.base.arrays import Buffer
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.base.phases import FINAL_PHASES, Throttle
+from pushsum.core import writer
 from pushsum.core.share_core import ShareCore
 from pushsum.core.state import ShareRecord, ShareState
-from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StorageError
+from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StepQueueFullError, StorageError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.overlay.effects import Archive, Effects
 from pushsum.overlay.overlay import OverlayConfig
@@ -25,7 +26,8 @@ from pushsum.testing.simulator.documents import SimulatedDocuments
 from pushsum.testing.simulator.history import History, Target, Update
 from pushsum.testing.simulator.node import Node, NodeConfig, World
 from pushsum.testing.simulator.oracle import Oracle
-from pushsum.testing.simulator.scaling import override_sizes
+from pushsum.testing.simulator.scaling import override_globals, override_sizes
+from pushsum.testing.simulator.step_oracle import StepOracle
 from pushsum.testing.simulator.violations import require
 from pushsum.wire.messages import Message
 
@@ -41,6 +43,7 @@ class Environment:
     target: Target
     # None if the model has no markers.
     oracle: Oracle | None
+    step_oracle: StepOracle | None
     # With None, devices write nothing to their disks, and cannot restart.
     snapshot_policy: SnapshotPolicy | None
     stripe_count: int
@@ -63,9 +66,11 @@ class Device:
         # The limits that its next run obeys. Those of a modified peer differ from `Host.limits`.
         self.limits = config.host.limits
         self._environment, self._world, self._oracle = environment, environment.world, environment.oracle
+        self._step_oracle = environment.step_oracle
+        self._overrides = [(writer, "apply_record", self._step_oracle.apply_record)] if self._step_oracle else []
         self._store: Store[ShareState, ShareRecord] | None = None
         self._crashes = CrashInjector(self._log_event)
-        self._wall_error_s = 0.0
+        self.wall_error_s = 0.0
         self._handover_count = 0
         # The `round_index` of the last estimate that the application read, and when it did.
         self._base: tuple[int, float] | None = None
@@ -82,15 +87,21 @@ class Device:
         """Recover the disk, or else create `initial_state` on it. The wall clock is ahead by `wall_error_s`."""
         assert self.node is None, f"{self.history.name} is already running"
         self._log_event("start", f"wall_error_s={wall_error_s:.0f}")
-        if wall_error_s != self._wall_error_s:
+        if wall_error_s != self.wall_error_s:
             # A peer cannot know how long it was off if its wall clock was set meanwhile.
-            self._wall_error_s, self._base = wall_error_s, None
+            self.wall_error_s, self._base = wall_error_s, None
+            if self._step_oracle is not None:
+                self._step_oracle.record_unknown_ages(self.history)
         self.run_guarded(lambda: self._open(initial_state))
         self.call(lambda core, now: None)
 
     def stop(self, *, is_power_lost: bool = False, is_mid_batch: bool = False) -> None:
         """Kill the process, if there is one, and check that the disk replays to its state."""
         self._log_event("stop", f"is_power_lost={is_power_lost}")
+        if self.node is not None and self.node.core.phase not in FINAL_PHASES:
+            self._record_failure()
+        if self._step_oracle is not None:
+            self._step_oracle.record_stop(self.history)
         node, self.node = self.node, None
         self._crashes.cancel_crash()
         if node is not None:
@@ -118,17 +129,21 @@ class Device:
     def pause(self) -> None:
         if self.node is not None:
             self._log_event("pause")
+            self._record_failure()
             self.node.is_paused = True
 
     def resume(self) -> None:
         if self.node is not None and self.node.is_paused:
             self._log_event("resume")
+            self._record_failure()
             self.node.resume()
 
     def set_throttle(self, throttle: Throttle) -> None:
         """Apply `throttle` for the rest of this run, as a budget would."""
         if self.node is not None:
             self._log_event("throttle", throttle)
+            if throttle is not self.node.throttle:
+                self._record_failure()
             self.node.throttle = throttle
             self.node.run_batch()
 
@@ -157,12 +172,25 @@ class Device:
     def get_receipt(self, update_id: str) -> Receipt | None:
         return self.call(lambda core, now: core.get_receipt(update_id))
 
+    def announce_step(self, step_weight: float) -> None:
+        """Announce a step from the present estimate, or with a `step_weight` of 0 withdraw that."""
+
+        def announce(core: ShareCore, now: float) -> None:
+            self._log_event("announce", step_weight)
+            core.announce_step_weight(step_weight, now)
+            if self._step_oracle is not None:
+                self._step_oracle.record_announcement(self.history, core, step_weight)
+
+        self.call(announce)
+
     def submit_update(self, update: Update, *, has_base: bool = False) -> Receipt | None:
         """Return the receipt, or None if the peer refuses the update or does not answer."""
         history = self.history
         base = self._base if has_base and update.update_id not in history.receipts else None
 
         def submit(core: ShareCore, now: float) -> Receipt | None:
+            if self._step_oracle is not None:
+                self._step_oracle.record_step(history, core, update)
             try:
                 receipt = core.submit_update(
                     update.delta,
@@ -172,7 +200,7 @@ class Device:
                     as_step=update.step_weight is not None,
                     step_weight=update.step_weight,
                 )
-            except (PeerStateError, StaleUpdateError) as error:
+            except (PeerStateError, StaleUpdateError, StepQueueFullError) as error:
                 self._log_event("refused", update.update_id, error)
                 return None
             self._log_event("submit", update.update_id)
@@ -180,6 +208,8 @@ class Device:
                 history.unanswered[update.update_id] = update
             if self._oracle is not None:
                 self._oracle.record_update(history, update, receipt.generation)
+            if self._step_oracle is not None:
+                self._step_oracle.record_saved_step(history, update)
             if base is not None:
                 age_rounds = (self._world.scheduler.now - base[1]) / core.settings.round_period_s
                 # Ages are counted in whole rounds.
@@ -236,7 +266,8 @@ class Device:
 
     def run_guarded(self, action: Callable[[], T]) -> T | None:
         """Call `action`, and end the process if it crashes, its disk fails or its handover finishes."""
-        with override_sizes(self._environment.stripe_count, self._environment.chunk_size_bytes):
+        sizes = override_sizes(self._environment.stripe_count, self._environment.chunk_size_bytes)
+        with sizes, override_globals(self._overrides):
             try:
                 result = action()
                 self._observe_peer()
@@ -248,6 +279,8 @@ class Device:
         if self.node is not None and (phase := self.node.core.phase) in FINAL_PHASES:
             if self._oracle is not None:
                 self._oracle.check_handover(self.history, self.node.core, self.node.now)
+            if self._step_oracle is not None:
+                self._step_oracle.check_handover(self.history, self.node.core)
             # The application has been told that the handover is complete, so power loss must not change that.
             self.node.stop(is_power_lost=False)
             self.stop(is_power_lost=self._world.rng.random() < 0.5)
@@ -273,6 +306,8 @@ class Device:
         core, history, oracle = node.core, self.history, self._oracle
         if oracle is not None:
             oracle.record_arrival(history, node.received_at)
+        if self._step_oracle is not None:
+            self._step_oracle.record_arrival(history, core, node.now - node.received_at)
         if not self._has_unchecked_records and core.get_round_deadline() == self._checked_round_deadline:
             return
         self._has_unchecked_records, self._checked_round_deadline = False, core.get_round_deadline()
@@ -284,7 +319,14 @@ class Device:
                 oracle.record_join(history, adopted, number)
         if oracle is not None:
             oracle.check_peer(history, core, node.now)
+        if self._step_oracle is not None:
+            self._step_oracle.check_peer(history, core, node.now)
         history.was_interrupted = False
+
+    def _record_failure(self) -> None:
+        if self.node is not None and self._step_oracle is not None:
+            is_owner = self.node.core.node.engine.owned_stripe_count > 0
+            self._step_oracle.faults.record_failure(self._world.scheduler.now, is_owner=is_owner)
 
     def _record_receipt(self, update: Update, receipt: Receipt) -> None:
         history = self.history
@@ -326,7 +368,7 @@ class Device:
             OverlayConfig(self.config.address, self.config.seeds, limits=self.limits),
             rng=rng,
             now=now,
-            wall_time=_WALL_TIME_OFFSET_S + self._world.scheduler.now + self._wall_error_s,
+            wall_time=_WALL_TIME_OFFSET_S + self._world.scheduler.now + self.wall_error_s,
             settings_version=settings.version,
             has_budget=self.has_budget,
         )

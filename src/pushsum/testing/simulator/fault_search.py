@@ -7,7 +7,7 @@ import multiprocessing
 import random
 import traceback
 from collections import Counter
-from collections.abc import Callable, Collection, Iterator
+from collections.abc import Callable, Collection, Iterator, Sequence
 from dataclasses import dataclass, replace
 
 from pushsum.settings import SwarmSettings
@@ -15,6 +15,7 @@ from pushsum.storage.store import SnapshotPolicy
 from pushsum.testing.simulator.faults import FAULTS, FaultSchedule
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
 from pushsum.testing.simulator.network import LinkModel
+from pushsum.testing.simulator.scaling import override_globals
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.schedules import FIRST_SEED_NAME, SCHEDULES
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
@@ -25,13 +26,18 @@ from pushsum.testing.simulator.swarm_checks import (
     wait_for_convergence,
     wait_for_held_updates,
 )
+from pushsum.testing.simulator.thresholds import draw_thresholds, require_full_batches
 from pushsum.testing.simulator.topology import assign_address_families, block_random_pairs
+from pushsum.testing.simulator.training_jobs import TrainingJobs, draw_profile
 from pushsum.testing.simulator.violations import PromiseViolationError, require
 from pushsum.wire.messages.calls import CHUNK_SIZE_BYTES
 
 # These remove routes between hosts, and last until a later phase stops the first seed or splits the swarm.
 _ROUTE_FAULT_NAMES = ("address_families", "blocked_pairs")
-FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SCHEDULES)
+BASIC_FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SCHEDULES)
+# These change the swarm in which the faults strike. Each applies to half of the seeds, or to all if it is named.
+_VARIANT_NAMES = ("steps", "size_thresholds")
+FAULT_NAMES = (*BASIC_FAULT_NAMES, *_VARIANT_NAMES)
 _ROUTE_FAULT_PROBABILITY = 0.1
 _PROTOCOL_LOGGER = logging.getLogger("pushsum")
 _FAULT_WEIGHTS = {
@@ -56,6 +62,11 @@ _PEER_COUNTS = (1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 8, 13)
 # More hosts than a view holds. Such a seed costs as much as dozens of others.
 _LARGE_PEER_COUNT, _LARGE_SWARM_PROBABILITY = 38, 0.005
 _MARKER_COUNT = 128
+# The markers of a seed that trains, and how many of them it uses before healing. Full batches need the rest.
+_STEP_MARKER_COUNT, _MAX_USED_STEP_MARKER_COUNT = 320, 160
+_TRAINER_COUNTS = (2, 3, 4, 4, 5, 6, 6, 8, 10)
+# That of a fleet in which most members sleep.
+_FLEET_PEER_COUNT, _FLEET_PROBABILITY = 16, 0.12
 # At this scale, a model with the large tensor occupies a link as one of 2M parameters does.
 _MODEL_SCALE, _LARGE_TENSOR_SIZE = 128, 16_000
 # The time in which the fastest public peer can send one stripe, as float64, to every other host.
@@ -79,28 +90,38 @@ def run_seed(
 ) -> SeedResult:
     """Simulate one seed with one schedule or a random subset of `fault_names`. Equal arguments give an equal run."""
     rng = random.Random(seed)
+    # A separate stream, so that a seed without a variant is the same with and without those in `fault_names`.
+    variant_rng, probability = random.Random(f"variants {seed}"), 0.5 if set(fault_names) >= set(FAULT_NAMES) else 1.0
+    has_steps, has_thresholds = (variant_rng.random() < probability and each in fault_names for each in _VARIANT_NAMES)
+    overrides = draw_thresholds(variant_rng) if has_thresholds else []
     schedule_name = _draw_schedule_name(rng, fault_names)
-    swarm = _draw_swarm(seed, rng, Scheduler(trace), mixing, may_hold=schedule_name is None)
-    faults = FaultSchedule(swarm, step_fraction=rng.choice((0, 0, 0, 0, 0 if _holds_updates(swarm) else 0.5)))
+    may_hold = schedule_name is None and not has_steps
+    swarm = _draw_swarm(seed, rng, Scheduler(trace), mixing, may_hold=may_hold, has_steps=has_steps)
+    if has_steps:
+        faults = FaultSchedule(swarm, rng.choice((0.5, 1)), _MAX_USED_STEP_MARKER_COUNT)
+    else:
+        faults = FaultSchedule(swarm, step_fraction=rng.choice((0, 0, 0, 0, 0 if _holds_updates(swarm) else 0.5)))
+    is_masked = swarm.config.settings.upload_mode == "masked" and mixing != "pairs"
+    has_full_batches = has_steps and schedule_name is None and is_masked and rng.random() < 0.6
+    overrides += [require_full_batches()] * has_full_batches
+    faults.counts.update(steps=int(has_steps), size_thresholds=int(has_thresholds), full_batches=int(has_full_batches))
+    swarm.scheduler.log_event("swarm", "thresholds", {name: value for _, name, value in overrides})
     failures: dict[str, str] = {}
     # Simulated peers warn of the faults that the search itself injects.
     previous_level = _PROTOCOL_LOGGER.level
     _PROTOCOL_LOGGER.setLevel(logging.CRITICAL)
     try:
-        if schedule_name is None:
-            is_large = rng.random() < _LARGE_SWARM_PROBABILITY
-            _schedule_route_faults(swarm, faults.counts, fault_names)
-            _add_peers(swarm, _LARGE_PEER_COUNT if is_large else rng.choice(_PEER_COUNTS))
-            # The oracle reads exact coefficients in a trained swarm only if all joins precede the first step.
-            if faults.step_fraction and rng.random() < 0.6:
-                wait_for_convergence(swarm)
-            _inject_random_faults(swarm, faults, fault_names)
-        else:
-            swarm.scheduler.log_event("swarm", "schedule", schedule_name)
-            faults.counts[schedule_name] += 1
-            _add_peers(swarm, rng.choice(SCHEDULES[schedule_name].peer_counts))
-            SCHEDULES[schedule_name].run(swarm, faults)
-        _check_recovery_from_faults(swarm, faults)
+        with override_globals(overrides):
+            if schedule_name is not None:
+                swarm.scheduler.log_event("swarm", "schedule", schedule_name)
+                faults.counts[schedule_name] += 1
+                _add_peers(swarm, rng.choice(SCHEDULES[schedule_name].peer_counts))
+                SCHEDULES[schedule_name].run(swarm, faults)
+            elif has_steps:
+                _run_training(swarm, faults, rng, fault_names, has_full_batches=has_full_batches)
+            else:
+                _run_random_faults(swarm, faults, rng, fault_names)
+            _check_recovery_from_faults(swarm, faults)
     except PromiseViolationError as violation:
         swarm.scheduler.log_event("VIOLATION", violation)
         if _is_reported_fork(swarm, faults, violation):
@@ -111,7 +132,7 @@ def run_seed(
         failures[type(error).__name__] = "".join(traceback.format_exception(error, limit=-4))
     finally:
         _PROTOCOL_LOGGER.setLevel(previous_level)
-    oracle_counts = swarm.oracle.counts if swarm.oracle else {}
+    oracle_counts = sum((each.counts for each in (swarm.oracle, swarm.step_oracle) if each), Counter[str]())
     return SeedResult(seed, failures, {**+faults.counts, **oracle_counts, "events": swarm.scheduler.event_count})
 
 
@@ -123,6 +144,43 @@ def run_seeds(
         yield from pool.imap(functools.partial(run_seed, fault_names=fault_names, mixing=mixing), seeds)
 
 
+def _run_random_faults(swarm: Swarm, faults: FaultSchedule, rng: random.Random, fault_names: Collection[str]) -> None:
+    is_large = rng.random() < _LARGE_SWARM_PROBABILITY
+    _schedule_route_faults(swarm, faults.counts, fault_names)
+    _add_peers(swarm, _LARGE_PEER_COUNT if is_large else rng.choice(_PEER_COUNTS))
+    # The oracle reads exact coefficients of updates in a trained swarm only if all joins precede the first step.
+    if faults.step_fraction and rng.random() < 0.6:
+        wait_for_convergence(swarm)
+    _inject_random_faults(swarm, faults, fault_names)
+
+
+def _run_training(
+    swarm: Swarm, faults: FaultSchedule, rng: random.Random, fault_names: Collection[str], *, has_full_batches: bool
+) -> None:
+    """Train before, during and after the random faults. Afterwards, steps need no full batch."""
+    is_fleet = rng.random() < _FLEET_PROBABILITY
+    faults.counts["sleeping_fleets"] += is_fleet
+    _schedule_route_faults(swarm, faults.counts, fault_names)
+    _add_peers(swarm, _FLEET_PEER_COUNT if is_fleet else rng.choice(_TRAINER_COUNTS))
+    if rng.random() < 0.85:
+        wait_for_convergence(swarm)
+    jobs = TrainingJobs(swarm, faults, draw_profile(rng, is_mostly_asleep=is_fleet), _MAX_USED_STEP_MARKER_COUNT)
+    jobs.start()
+    swarm.run_rounds(rng.uniform(0, 12))
+    if rng.random() < 0.75 and FAULTS.keys() & set(fault_names):
+        _inject_random_faults(swarm, faults, fault_names, rates=(0.2, 0.5, 1, 2.5))
+    swarm.run_rounds(rng.uniform(2, 12))
+    jobs.stop()
+    if has_full_batches:
+        faults.end_faults()
+        for device in list(swarm.devices.values()):
+            if rng.random() < 0.5:
+                faults.restart_device(device)
+        _start_enough_members(swarm, faults, swarm.config.settings.min_aggregation_count)
+        jobs.check_full_batches(functools.partial(_repeat_lost_generation, swarm))
+        jobs.change_settings(FIRST_SEED_NAME, upload_mode="plain")
+
+
 def _draw_schedule_name(rng: random.Random, fault_names: Collection[str]) -> str | None:
     """Return None for random faults."""
     weights: dict[str | None, float] = {key: each.probability for key, each in SCHEDULES.items() if key in fault_names}
@@ -131,8 +189,11 @@ def _draw_schedule_name(rng: random.Random, fault_names: Collection[str]) -> str
     return rng.choices(list(weights), list(weights.values()))[0]
 
 
-def _draw_swarm(seed: int, rng: random.Random, scheduler: Scheduler, mixing: str, *, may_hold: bool) -> Swarm:
-    period_s, stripe_count = rng.choice((0.5, 10.0, 10.0)), rng.choice((1, 1, 1, 2, 2, 3))
+def _draw_swarm(
+    seed: int, rng: random.Random, scheduler: Scheduler, mixing: str, *, may_hold: bool, has_steps: bool
+) -> Swarm:
+    period_s = rng.choice((0.5, 10.0, 10.0))
+    stripe_count = rng.choice((1, 2, 2, 2, 3, 3, 8) if has_steps else (1, 1, 1, 2, 2, 3))
     is_masked = rng.random() < 0.6
     holds_updates = rng.random() < 0.2 and may_hold and is_masked and mixing != "pairs"
     settings = SwarmSettings(
@@ -144,13 +205,15 @@ def _draw_swarm(seed: int, rng: random.Random, scheduler: Scheduler, mixing: str
         min_aggregation_count=rng.choice((3, 3, 3 if holds_updates else 8)),
         small_batch_policy="hold" if holds_updates else "upload",
     )
+    if has_steps:
+        settings = replace(settings, min_cohort_count=rng.choice((1, 1, 4, 16)))
     # Tensors of up to 64 values are nearly exact, and larger ones are rounded.
     sizes = {f"tensor{index}": rng.choice((1, 3, 70, 300, 1200)) for index in range(rng.randint(1, 2))}
     if is_large := rng.random() < 0.08:
         sizes["large"] = _LARGE_TENSOR_SIZE // max(1, stripe_count - 1)
     dtype, weight_ratio = rng.choice(("float32", "float64")), rng.choice((1, 10, 10 if holds_updates else 1000))
     # The updates that fill held batches need markers too.
-    marker_count = _MARKER_COUNT * (3 if holds_updates else 1)
+    marker_count = _STEP_MARKER_COUNT if has_steps else _MARKER_COUNT * (3 if holds_updates else 1)
     workload = MarkedWorkload(sizes, dtype, weight_ratio, seed, stripe_count=stripe_count, marker_count=marker_count)
     model_scale = _MODEL_SCALE if is_large or rng.random() < 0.4 else 1
     links = LinkModel(
@@ -163,7 +226,7 @@ def _draw_swarm(seed: int, rng: random.Random, scheduler: Scheduler, mixing: str
     policy = SnapshotPolicy(rng.choice((0.5, 2.0)), min_log_bytes=0)
     max_batch_delay_s = rng.choice((0.0, 0.003, 0.01)) * period_s
     config = SwarmConfig(settings, links, stripe_count, policy, max_batch_delay_s, CHUNK_SIZE_BYTES // model_scale)
-    return Swarm(config, workload, scheduler)
+    return Swarm(replace(config, checks_steps=mixing != "pairs"), workload, scheduler)
 
 
 def _add_peers(swarm: Swarm, peer_count: int) -> None:
@@ -217,13 +280,16 @@ def _schedule_route_faults(swarm: Swarm, counts: Counter[str], fault_names: Coll
         versions = {each.name: sorted(each.ip_versions) for each in swarm.network.hosts.values()}
         swarm.scheduler.log_event("swarm", "inject", name, versions)
 
-    probability = _ROUTE_FAULT_PROBABILITY if set(fault_names) >= set(FAULT_NAMES) else 1.0
+    probability = _ROUTE_FAULT_PROBABILITY if set(fault_names) >= set(BASIC_FAULT_NAMES) else 1.0
     for name in _ROUTE_FAULT_NAMES:
         if name in fault_names and rng.random() < probability:
             swarm.scheduler.call_later(rng.choice((0, 4)) * rng.random() * swarm.period_s, remove_routes, name)
 
 
-def _inject_random_faults(swarm: Swarm, faults: FaultSchedule, fault_names: Collection[str]) -> None:
+def _inject_random_faults(
+    swarm: Swarm, faults: FaultSchedule, fault_names: Collection[str], rates: Sequence[float] = (1, 2.5, 6)
+) -> None:
+    """The seed draws one of `rates`, in faults per round."""
     rng = swarm.rng
     # Leaving faults out lets the others reach states that a mixture of all would cut short.
     allowed = [name for name in FAULTS if name in fault_names] or ["update"]
@@ -237,7 +303,7 @@ def _inject_random_faults(swarm: Swarm, faults: FaultSchedule, fault_names: Coll
     if "message_faults" in names:
         faults.inject_message_faults()
     weights = {name: _FAULT_WEIGHTS.get(name, 1) if len(allowed) >= _MIN_MIXTURE_COUNT else 1 for name in names}
-    scale = rng.choice((1, 2.5, 6)) / sum(weights.values())
+    scale = rng.choice(rates) / sum(weights.values())
     for _ in range(rng.randint(4, 20)):
         faults.run_faults({name: scale * weight for name, weight in weights.items()}, 1)
         check_audit(swarm)
@@ -299,29 +365,33 @@ def _check_recovery_from_faults(swarm: Swarm, faults: FaultSchedule) -> None:
 
 def _wait_for_healed_swarm(swarm: Swarm, faults: FaultSchedule) -> int:
     """Do what an operator would, and return the rounds until all running peers have converged."""
-    settings = swarm.config.settings
+    holds_updates = _holds_updates(swarm)
+    _start_enough_members(swarm, faults, swarm.config.settings.min_aggregation_count if holds_updates else 1)
+    wait = wait_for_held_updates if holds_updates else wait_for_convergence
+    round_count = wait(swarm, before_round=functools.partial(_repeat_lost_generation, swarm))
+    _check_held_updates(swarm)
+    return round_count
+
+
+def _start_enough_members(swarm: Swarm, faults: FaultSchedule, min_member_count: int) -> None:
+    """Start the first seed, and add peers until `min_member_count` run that are not copies of one disk."""
     # Without it, the peers may have no address in common.
     if FIRST_SEED_NAME in swarm.devices:
         faults.restart_device(swarm.devices[FIRST_SEED_NAME])
     else:
         swarm.add_peer(FIRST_SEED_NAME)
-    holds_updates = _holds_updates(swarm)
-    # A stale member serves no adopter until it has met another. A held batch needs authors that are not copies.
-    has_adopter = any(not each.history.has_joined for each in swarm.list_running())
-    min_member_count = settings.min_aggregation_count if holds_updates else 1 + has_adopter
+    # A stale member serves no adopter until it has met another.
+    if any(not each.history.has_joined for each in swarm.list_running()):
+        min_member_count = max(min_member_count, 2)
     while len({each.history.client for each in swarm.list_running() if each.history.has_joined}) < min_member_count:
         swarm.add_host(name := f"host{len(swarm.hosts)}", [FIRST_SEED_NAME])
         swarm.add_peer(name)
 
-    def prepare_round() -> None:
-        running = swarm.list_running()
-        # A generation is published again if its model has reached no running peer.
-        if all(each.state and each.state.generation_number < swarm.generation_number for each in running):
-            swarm.install_generation(FIRST_SEED_NAME)
 
-    round_count = (wait_for_held_updates if holds_updates else wait_for_convergence)(swarm, before_round=prepare_round)
-    _check_held_updates(swarm)
-    return round_count
+def _repeat_lost_generation(swarm: Swarm) -> None:
+    """Publish the last generation again if its model has reached no running peer."""
+    if all(each.state and each.state.generation_number < swarm.generation_number for each in swarm.list_running()):
+        swarm.install_generation(FIRST_SEED_NAME)
 
 
 def _check_long_partition(swarm: Swarm, sides: list[list[str]], listeners: set[str]) -> None:

@@ -47,8 +47,11 @@ class FaultSchedule:
     A fraction `step_fraction` of the updates are training steps.
     """
 
-    def __init__(self, swarm: Swarm, step_fraction: float = 0.0) -> None:
+    def __init__(self, swarm: Swarm, step_fraction: float = 0.0, max_marker_count: int = _MAX_MARKER_COUNT) -> None:
         self.counts: Counter[str] = Counter()
+        # The devices that their applications have stopped, and will start again.
+        self.sleeping: set[Device] = set()
+        self._max_marker_count = max_marker_count
         self._swarm, self._rng, self._network = swarm, swarm.rng, swarm.network
         self.step_fraction = step_fraction
         self._is_healed = False
@@ -94,7 +97,7 @@ class FaultSchedule:
         """Start `device` if it is stopped. A third of the starts have a wall clock that is wrong by up to a day."""
         if (remaining_s := self._return_time - self._swarm.scheduler.now) > 0:
             self._call_later(remaining_s / self._swarm.period_s + self._rng.random(), self.restart_device, device)
-        elif device.node is None and device.history.is_live:
+        elif device.node is None and device.history.is_live and device not in self.sleeping:
             self.counts["restarts"] += 1
             device.start(wall_error_s=self._rng.choice((0, 0, _DAY_S)) * self._rng.uniform(-1, 1))
 
@@ -103,7 +106,7 @@ class FaultSchedule:
         swarm = self._swarm
         if not device.history.is_live:
             return
-        if swarm.markers.used_count >= _MAX_MARKER_COUNT:
+        if swarm.markers.used_count >= self._max_marker_count:
             swarm.submit_zero_update(device.name)
         else:
             swarm.submit_update(device.name, as_step=self._rng.random() < self.step_fraction, has_base=has_base)
@@ -111,7 +114,7 @@ class FaultSchedule:
     def join_host(self, name: str) -> None:
         """Add a peer on the vacant host `name`. It may adopt an estimate, and may crash while it creates its disk."""
         swarm, rng = self._swarm, self._rng
-        if swarm.markers.used_count >= _MAX_MARKER_COUNT:
+        if swarm.markers.used_count >= self._max_marker_count:
             return
         may_crash = swarm.config.snapshot_policy is not None and not self._is_healed and rng.random() < 0.1
         # In pairs, the oracle cannot tell an adopted estimate from the fractions in it.

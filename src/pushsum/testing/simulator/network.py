@@ -178,23 +178,33 @@ class Network:
         self._stalled_sockets: list[Socket] = []
         self._message_counts: Counter[type] = Counter()
         self._control_sizes: dict[type, int] = {}
+        self._disturbed_at = -math.inf
+
+    @property
+    def last_fault_time(self) -> float:
+        """The present time while any traffic is blocked or subject to faults, and otherwise when that was last so."""
+        is_blocked = self._side_indexes or self._offline_names or self._blocked_pairs
+        is_faulty = is_blocked or self.faults or any(each.ip_versions != DUAL_STACK for each in self.hosts.values())
+        return self._scheduler.now if is_faulty else self._disturbed_at
 
     def set_partition(self, *sides: Collection[str], is_one_way: bool = False) -> None:
         """Stall the traffic between `sides` and all other hosts, or only what a side sends to those after it."""
         self._scheduler.log_event("network", "partition", *sides, f"is_one_way={is_one_way}")
+        self._disturbed_at = self._scheduler.now
         self._side_indexes = {name: index for index, side in enumerate(sides, -len(sides)) for name in side}
         self._is_one_way = is_one_way
         self.release_stalled()
 
     def set_offline(self, name: str, is_offline: bool) -> None:
         self._scheduler.log_event(name, f"is_offline={is_offline}")
+        self._disturbed_at = self._scheduler.now
         (self._offline_names.add if is_offline else self._offline_names.discard)(name)
         self.release_stalled()
 
     def set_pair_blocked(self, first: str, second: str, is_blocked: bool = True) -> None:
         """Drop all packets between the hosts `first` and `second`, as a firewall does."""
         self._scheduler.log_event("network", "pair", first, second, f"is_blocked={is_blocked}")
-        pairs = {(first, second), (second, first)}
+        self._disturbed_at, pairs = self._scheduler.now, {(first, second), (second, first)}
         self._blocked_pairs = self._blocked_pairs | pairs if is_blocked else self._blocked_pairs - pairs
         self.release_stalled()
 
@@ -205,6 +215,7 @@ class Network:
 
     def restore_routes(self) -> None:
         """Give every host both address families, and unblock all pairs."""
+        self._disturbed_at = self._scheduler.now
         self._blocked_pairs.clear()
         for host in self.hosts.values():
             host.ip_versions = DUAL_STACK
@@ -283,6 +294,7 @@ class Network:
 
     def cut(self, socket: Socket) -> None:
         """Reset the connection, as a NAT does. Each end notices at its own time."""
+        self._disturbed_at = self._scheduler.now
         for end in (socket, socket.remote):
             if end is not None:
                 end.queue.clear()
@@ -291,6 +303,7 @@ class Network:
 
     def expire_mapping(self, socket: Socket) -> None:
         """Drop all further packets of the connection, without telling either end."""
+        self._disturbed_at = self._scheduler.now
         for end in filter(None, (socket, socket.remote)):
             end.renewed_at = -math.inf
 

@@ -15,6 +15,7 @@ from pushsum.results import Receipt
 from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.tensors.schema import TensorSchema
+from pushsum.testing.simulator.announcements import FaultTimes
 from pushsum.testing.simulator.coefficients import ReadingRules
 from pushsum.testing.simulator.device import Device, Environment
 from pushsum.testing.simulator.disk import SimulatedDisk
@@ -28,6 +29,7 @@ from pushsum.testing.simulator.oracle import Oracle
 from pushsum.testing.simulator.scaling import override_sizes
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.seed_device import SeedDevice
+from pushsum.testing.simulator.step_oracle import StepOracle
 from pushsum.testing.simulator.traffic import TrafficClassifier
 from pushsum.testing.workloads import Workload
 from pushsum.wire.messages.calls import CHUNK_SIZE_BYTES
@@ -43,6 +45,8 @@ class SwarmConfig:
     max_batch_delay_s: float = 0.0
     # A lower value makes the payloads of a small model travel in chunks, as those of a large one do.
     chunk_size_bytes: int = CHUNK_SIZE_BYTES
+    # Whether a `StepOracle` runs. It needs markers and uncompressed steps, and does not follow the fractions of pairs.
+    checks_steps: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,6 +77,8 @@ class Swarm:
         settings = config.settings
         rules = ReadingRules(settings.agreement_tolerance, settings.mixing == "pairs")
         self.oracle = Oracle(stripes, self.markers, rules, self.target.models[0]) if self.markers.count else None
+        fault_times = FaultTimes(self.network, settings.round_period_s)
+        self.step_oracle = StepOracle(stripes, self.markers, fault_times, scheduler) if config.checks_steps else None
         self.hosts: dict[str, NodeConfig] = {}
         self.devices: dict[str, Device] = {}
         self.seeds: dict[str, SeedDevice] = {}
@@ -87,6 +93,7 @@ class Swarm:
             world,
             self.target,
             self.oracle,
+            self.step_oracle,
             config.snapshot_policy,
             config.stripe_count,
             config.chunk_size_bytes,
@@ -116,6 +123,8 @@ class Swarm:
         )
         host = self.network.hosts[name] = Host(name, self.config.links.bytes_per_s / slowdown)
         host.nat_kind = nat_kind
+        if self.step_oracle is not None:
+            self.step_oracle.faults.slowdown = max(self.step_oracle.faults.slowdown, slowdown)
         self.hosts[name] = NodeConfig(host, tuple(map(format_address, seed_names)), is_dial_only, slowdown)
 
     def add_seed(self, name: str, seed_names: Sequence[str] = (), bytes_per_s: float = 125e6) -> SeedDevice:
@@ -212,6 +221,8 @@ class Swarm:
         history = device.history.copy(f"backup of {device.history.name}")
         if self.oracle is not None:
             self.oracle.record_backup(history, device.history)
+        if self.step_oracle is not None:
+            self.step_oracle.record_copy(device.history)
         return Backup(
             history, device.disk.get_contents(), device.disk.get_inode_numbers(), dict(device.documents.newest)
         )

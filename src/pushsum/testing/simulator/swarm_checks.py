@@ -67,6 +67,8 @@ def wait_for_convergence(
             step_ids = [each for each in device.history.receipts if each.startswith("step")]
             for receipt in filter(None, map(device.get_receipt, step_ids)):
                 swarm.oracle.check_step_receipt(device.history, receipt, composition)
+            if swarm.step_oracle is not None and device.node is not None and due == _ALL_CONTRIBUTIONS:
+                swarm.step_oracle.check_steps_finished(device.history, device.node.core)
         swarm.oracle.record_convergence([each.history for each in devices], composition)
     return round_count - _STABLE_ROUND_COUNT + 1
 
