@@ -142,7 +142,9 @@ class Announcer:
             return None
         step_weight, renewal_rounds = to_float(header.weight_units), self._compute_renewal_rounds(bool(entries))
         base = self._combine_bases(entries, step_weight) if entries else None
-        announcement = Announcement(next_weight, is_explicit, is_untrained(context.state), renewal_rounds, base)
+        last_count = max((each.base.step_count for each in entries if each.base), default=0)
+        is_first = is_untrained(context.state)
+        announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_count)
         offer = offerer.create_offer(index, header.manifest, kind, has_update=True, step_weight=step_weight)
         offer = replace(offer, announcement=announcement)
         self._offered, self._renew_at = (offer, heartbeat), context.clock.now + renewal_rounds * context.clock.period_s

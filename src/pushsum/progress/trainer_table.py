@@ -9,6 +9,7 @@
 An offer costs one dict entry, and a block one pass over the table.
 """
 
+import heapq
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -116,10 +117,10 @@ class TrainerTable:
             else each.weight
             for each in others.values()
         )
-        # A trainer begins its next step before this block, with the weight that it has announced for that.
-        raised_weight = sum(each.weight - each.step_weight for each in authors if each.step_weight)
+        raised_weight, shared_weight = _weigh_later_steps(authors, block_weight)
         reserved_fraction = max(1 - sum(each.excess_weight for each in authors) / block_weight, 1 / MAX_COHORT_WEIGHT)
         min_divisor = find_peak_weight(progress.cohorts, base_step_count) / reserved_fraction
+        min_divisor = max(min_divisor, weight + shared_weight)
         cohort = replace(cohort, weight=min(weight + raised_weight, MAX_COHORT_WEIGHT))
         return Participants(cohort, weight, min(min_divisor, MAX_COHORT_WEIGHT), author_ids | others.keys())
 
@@ -162,6 +163,23 @@ class TrainerTable:
                 trainer.max_base_step_count = progress.step_count
                 if not trainer.is_pending(progress):
                     del self._trainers[peer_id]
+
+
+def _weigh_later_steps(authors: list[Trainer], block_weight: float) -> tuple[float, float]:
+    """Return by how much the steps that `authors` have begun since their uploads outweigh those uploads.
+
+    The second result has only those that may share their base with another author's step in the block.
+    """
+    # A step that is saved after an upload raises the `step_weight` of the next offer.
+    unsent_weight = max(0.0, sum(each.step_weight for each in authors) - block_weight)
+    newest = heapq.nlargest(2, authors, key=lambda each: each.announcement.last_base_step_count)
+    raised_weights, shared_weights = [], []
+    for author in (each for each in authors if each.step_weight):
+        raised_weights.append(author.weight - author.step_weight)
+        other, base = next((each for each in newest if each is not author), None), author.announcement.base
+        if other and base and base.step_count < other.announcement.last_base_step_count:
+            shared_weights.append(raised_weights[-1])
+    return sum(raised_weights) + unsent_weight, sum(shared_weights) + unsent_weight * bool(shared_weights)
 
 
 def _measure_first_steps(authors: list[Trainer], step_count: int) -> Cohort:

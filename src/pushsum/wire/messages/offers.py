@@ -5,7 +5,7 @@ from typing import Annotated
 
 from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.sums import Heights, Lane, WeightUnits
+from pushsum.accounts.sums import Height, Heights, Lane, WeightUnits
 from pushsum.base.constraints import MaxLength, Range, StripeIndex
 from pushsum.base.contacts import Contact
 from pushsum.base.weights import MAX_JOINED_WEIGHT
@@ -31,6 +31,8 @@ class Announcement:
     renewal_rounds: Annotated[int, Range(0, 2**32)] = 0
     # That of the saved steps which `EntryOffer.step_weight` weighs, if there are any.
     base: StepBase | None = None
+    # The newest of their bases, whereas `base` has the oldest.
+    last_base_step_count: Height = 0
 
 
 @dataclass(frozen=True, slots=True)

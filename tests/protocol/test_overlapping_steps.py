@@ -1,0 +1,35 @@
+"""A trainer may begin its next step before the last is published. That step shares its base with other trainers'."""
+
+import pytest
+
+from tests.protocol.faults import get_value, wait_for_phase
+from tests.protocol.test_announcements import announce_steps, finish_jobs, save_steps, start_swarm
+
+
+@pytest.mark.parametrize("is_saved_before_block", [False, True])
+def test_a_heavier_next_step_is_in_the_divisor_of_its_base(is_saved_before_block):
+    swarm = start_swarm()
+    announce_steps(swarm, "a")
+    save_steps(swarm, "c", value=0.0)
+    announce_steps(swarm, "c", 0.0)
+    swarm.run_rounds(3)
+    announce_steps(swarm, "b")
+    save_steps(swarm, "a", value=0.0)
+    announce_steps(swarm, "a", 10.0)
+    save_steps(swarm, "b")
+    announce_steps(swarm, "b", 0.0)
+    if is_saved_before_block:
+        wait_for_phase(swarm, "upload")
+    else:
+        swarm.run_rounds(3)
+    finish_jobs(swarm, "a", 10.0)
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+def test_heavier_next_steps_do_not_shorten_steps_from_their_own_base():
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    save_steps(swarm, "ab")
+    announce_steps(swarm, "ab", 10.0)
+    swarm.run_rounds(3)
+    assert get_value(swarm, "owner") == pytest.approx(1)
