@@ -1,5 +1,7 @@
 """Shorthands for scripting the simulator. With a marked workload, its oracle checks every batch of every test."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from pushsum.settings import SwarmSettings
@@ -26,11 +28,13 @@ class FixedWorkload(Workload):
         return 1.0
 
 
-def create_swarm(names, *, size=8, stripe_count=2, marker_count=256, workload=None, seed=0, **settings):
+def create_swarm(
+    names, *, size=8, stripe_count=2, marker_count=256, workload=None, seed=0, checks_steps=False, **settings
+):
     """Return a converged swarm whose peers joined with a weight of 1 and, unless `workload` is given, with w = 1."""
     config = SwarmConfig(SwarmSettings(**settings), LinkModel(2.5e6, 0.05, 1.0), stripe_count, SnapshotPolicy(), 0.01)
     marked = MarkedWorkload({"w": size}, "float64", 1, seed, stripe_count=stripe_count, marker_count=marker_count)
-    swarm = Swarm(config, workload or marked, Scheduler())
+    swarm = Swarm(replace(config, checks_steps=checks_steps), workload or marked, Scheduler())
     for name in names:
         add_peer(swarm, name, value=None if workload else 1.0)
     if names:

@@ -10,7 +10,7 @@ from click.testing import CliRunner
 
 from pushsum.cli.main import main
 from pushsum.engine.engine import Engine
-from pushsum.testing.simulator.fault_search import run_seed
+from pushsum.testing.simulator.fault_search import BASIC_FAULT_NAMES, run_seed
 from pushsum.testing.simulator.faults import FAULTS
 from pushsum.testing.simulator.schedules import SCHEDULES
 
@@ -19,7 +19,7 @@ RANDOM_FAULT_NAMES = (*FAULTS, "address_families", "blocked_pairs")
 
 @pytest.mark.parametrize("seed", range(30))
 def test_seed_keeps_every_promise(seed):
-    assert run_seed(seed).failures == {}, f"pushsum simulate --seed {seed} --trace"
+    assert run_seed(seed, BASIC_FAULT_NAMES).failures == {}, f"run_seed({seed}, BASIC_FAULT_NAMES, print)"
 
 
 @pytest.mark.parametrize("name", SCHEDULES)
