@@ -40,7 +40,7 @@ MEMBER_NAMES = {
         StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved
         StepsUploaded
         EntriesCounted WitnessWaitChanged AccountRenamed
-        JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled""",
+        JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from pushsum.accounts import layout, step_log
+from pushsum.accounts import layout, step_remainder
 from pushsum.accounts.records import apply_record
 from pushsum.accounts.state import create_state
 from pushsum.aggregation import batch
@@ -183,7 +183,7 @@ def test_the_remainder_drains_once_the_steps_are_zero(fine_rounding):
 
 
 def test_the_remainder_of_a_trainer_that_has_stopped_is_dropped(monkeypatch):
-    monkeypatch.setattr(step_log, "MAX_REMAINDER_AGE_BLOCKS", 4)
+    monkeypatch.setattr(step_remainder, "MAX_REMAINDER_AGE_BLOCKS", 4)
     training = Training(4)
     training.train(2)
     idle = training.nodes.pop()

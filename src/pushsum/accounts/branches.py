@@ -254,7 +254,8 @@ class Progress:
             )
         manifest = _add_steps(parent.header.manifest, block.manifest)
         header = BranchHeader(head, totals, manifest, divisor, statistics, origin, parent.header.discarded)
-        divisors = parent.header.author_divisors.add_block(parent.header.manifest, block.manifest, manifest, divisor)
+        digest, divisors = block.projection.compute_digest() if block.projection else 0, parent.header.author_divisors
+        divisors = divisors.add_block(parent.header.manifest, block.manifest, manifest, divisor, digest)
         cohorts, authors = parent.header.cohorts, parent.header.authors
         if block.cohort is not None:
             cohorts, authors = unite_cohorts((*cohorts, block.cohort)), authors.add_block(author_ids)

@@ -1,9 +1,11 @@
 """The records that change a `ReplicaState`. Recovery applies them again, and reaches the same state bit for bit."""
 
 from dataclasses import dataclass, field, replace
+from functools import partial
 
 import numpy as np
 
+from pushsum.accounts import step_remainder
 from pushsum.accounts.account import AccountHeader, AccountSet, Block
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
@@ -11,7 +13,7 @@ from pushsum.accounts.copies import replace_peer_id
 from pushsum.accounts.joins import Join, decode_joins
 from pushsum.accounts.origins import BranchOrigin, are_compatible
 from pushsum.accounts.state import ReplicaState, WitnessWait
-from pushsum.accounts.step_log import StepEntry
+from pushsum.accounts.step_log import SparseUpload, StepEntry
 from pushsum.accounts.sums import (
     Heights,
     Lane,
@@ -178,6 +180,8 @@ class PeerIdReplaced:
 class StepSaved:
     stripe_index: int
     entry: StepEntry
+    # Whether the mass of `entry` includes `StepLog.remainder`.
+    has_remainder: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -194,6 +198,12 @@ class StepsUploaded:
 
     stripe_index: int
     entry_id: EntryId
+
+
+@dataclass(frozen=True, slots=True)
+class SparseUploadSent:
+    stripe_index: int
+    upload: SparseUpload
 
 
 @dataclass(frozen=True, slots=True)
@@ -284,6 +294,7 @@ ReplicaRecord = (
     | MoveDecided
     | RemainderAdded
     | JoinUnsettled
+    | SparseUploadSent
 )
 
 
@@ -359,6 +370,7 @@ def _apply_step_record(
     state: ReplicaState,
     record: StepSaved
     | StepsUploaded
+    | SparseUploadSent
     | StepDropped
     | StepLent
     | StepBlockApplied
@@ -368,12 +380,14 @@ def _apply_step_record(
     index = record.stripe_index
     stripe, log, progress = state.stripes[index], state.step_logs[index], state.progress[index]
     match record:
-        case StepSaved():
-            state.step_logs[index] = log.add_entry(record.entry)
+        case StepSaved(_, entry, has_remainder):
+            state.step_logs[index] = (log.drop_remainder() if has_remainder else log).add_entry(entry)
+        case SparseUploadSent(_, upload):
+            state.step_logs[index] = step_remainder.add_sparse_upload(log, upload)
         case StepsUploaded(_, entry_id):
             state.step_logs[index] = log.mark_uploaded(entry_id.author_id, entry_id.start, entry_id.stop)
         case StepDropped(_, update_index):
-            state.step_logs[index] = log.drop_step(update_index, state.peer_id)
+            state.step_logs[index] = step_remainder.finish_sparse_uploads(log.drop_step(update_index, state.peer_id))
         case StepLent():
             state.step_logs[index] = log.lend_oldest()
         case StepBlockReplicated():
@@ -387,7 +401,9 @@ def _apply_step_record(
                 mass, row_weights = projector.expand_mass(values), projector.compute_row_weights(values)
                 previous, progress = progress, progress.apply_block(block, mass, projector, row_weights)
                 added = block.expand_manifest(previous.find_parent(block).header.manifest).manifest
-                state.step_logs[index] = log.keep_unsent_rows(state.peer_id, added, projector, stripe.bounds)
+                state.step_logs[index] = step_remainder.keep_unsent_rows(
+                    log, state.peer_id, added, projector, stripe.bounds
+                )
             manifest = progress.branches[block.head.chain_id].header.manifest
             divisors = log.map_block_divisor(manifest, block.divisor, state.peer_id)
             _set_progress(state, index, progress, block.head.chain_id, divisors, is_own=is_own)
@@ -396,9 +412,15 @@ def _apply_step_record(
             values = decode_branch_values(data, stripe.bounds, dtype) if data else state.compute_origin(index)
             header = header if data else replace(header, origin=BranchOrigin.from_values(values))
             installed = progress.install_branch(Branch(header, values))
-            # It does not show which rows of the remainder went with a step, and none may be sent twice.
             if installed.count_labels(state.peer_id) > progress.count_labels(state.peer_id):
-                state.step_logs[index] = replace(log, remainder=create_zero_mass())
+                state.step_logs[index] = step_remainder.keep_branch_rows(
+                    log,
+                    state.peer_id,
+                    header.manifest,
+                    header.author_divisors,
+                    partial(get_projector, state.schema, stripe),
+                    stripe.bounds,
+                )
             divisors = divisors | log.map_branch_divisors(header.manifest, header.author_divisors, state.peer_id)
             _set_progress(state, index, installed, header.head.chain_id, divisors)
 
@@ -421,8 +443,8 @@ def _set_progress(
     if not is_own and any(header.has_block(*each) for each in log.unreplicated.items()):
         log = log.mark_replicated()
     own_head = {chain_id: header.head.height} if is_own else None
-    log = log.drop_stale_remainder(progress.step_block_count)
-    state.step_logs[index] = log.drop_published(header.manifest, divisors, own_head)
+    log = step_remainder.finish_sparse_uploads(log.drop_published(header.manifest, divisors, own_head))
+    state.step_logs[index] = step_remainder.drop_stale_remainder(log, progress.step_block_count)
     state.accounts[index] = state.accounts[index].drop_model_masses()
     state.logs[index] = state.logs[index].drop_join_remainder()
 

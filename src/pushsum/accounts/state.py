@@ -166,7 +166,7 @@ class ReplicaState:
             raise CorruptDataError(f"the state does not have {len(self.stripes)} stripes of {self.schema.size} values")
         for index, stripe in enumerate(self.stripes):
             masses = [stripe.select(self.base), self.logs[index].stored_mass, self.logs[index].first_update]
-            masses.append(self.step_logs[index].remainder)
+            masses += [self.step_logs[index].remainder, self.step_logs[index].lent_rows]
             masses += [mass for account in self.accounts[index].by_id.values() for mass in account.list_masses()]
             masses += [branch.values for branch in self.progress[index].branches.values()]
             if any(len(mass) not in (0, stripe.size) or not np.isfinite(mass).all() for mass in masses):

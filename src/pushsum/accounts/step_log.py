@@ -9,26 +9,19 @@ In pairs, a block can have only a part of an entry. The entry then stays, and it
 from dataclasses import dataclass, field, replace
 from itertools import takewhile
 
-import numpy as np
-
 from pushsum.accounts.author_divisors import AuthorDivisors
 from pushsum.accounts.author_log import IndexRange, Label, unite_ranges
 from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part, find_author_parts
-from pushsum.accounts.sums import Heights, compact_mass, create_zero_mass, decode_mass
-from pushsum.base.arrays import Array, Bounds
-from pushsum.compression.projection import Projector
-from pushsum.tensors.arithmetic import round_to_float32
+from pushsum.accounts.sums import Heights, create_zero_mass
+from pushsum.base.arrays import Array
+from pushsum.compression.projection import Projection
 
 # Each takes memory and disk space until all stripes have published it.
 MAX_PENDING_STEP_COUNT = 64
 # One stripe can publish all pending steps before another does, and as many can be dropped meanwhile.
 _MAX_OUTCOME_COUNT = 2 * MAX_PENDING_STEP_COUNT
-# After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
-MAX_REMAINDER_AGE_BLOCKS = 64
-# Once the divisor falls, a remainder moves the model at most this many times as far as it would have in its own blocks.
-MAX_REMAINDER_GAIN = 1.5
 
 
 @dataclass(frozen=True, slots=True)
@@ -53,7 +46,7 @@ class StepEntry:
     factor: float | None = 0.0
     # The stop of the author's previous step.
     start: Label = 0
-    # Empty unless it may be compressed. For each segment, the expected RMS of its upload over the whole tensor.
+    # Empty unless it may be compressed. For each segment, the RMS of the mass in its whole tensor.
     rms: tuple[float, ...] = ()
     # No upload of a lent entry has rows of the remainder, since the steps that pass it do.
     is_lent: bool = False
@@ -99,6 +92,13 @@ def combine_rms(entries: list[StepEntry]) -> tuple[float, ...]:
     return tuple(map(sum, zip(*(each.rms for each in entries), strict=False)))
 
 
+@dataclass(frozen=True, slots=True)
+class SparseUpload:
+    # That of its first entry.
+    stop: Label
+    projection: Projection
+
+
 @dataclass(frozen=True, slots=True, eq=False)
 class StepLog:
     entries: tuple[StepEntry, ...] = ()
@@ -121,6 +121,12 @@ class StepLog:
     dropped: tuple[StepEntry, ...] = ()
     # The latest steps that were dropped although an upload of them may still count.
     uncertain_indexes: tuple[int, ...] = ()
+    # The uploads of `entries` that may still be published with only some rows.
+    sparse_uploads: tuple[SparseUpload, ...] = ()
+    # The unsent rows of a lent step, while later steps are in `sparse_uploads`. Those uploads do not have them.
+    lent_rows: Array = field(default_factory=create_zero_mass)
+    # The `StepBase.step_count` of the last steps that have added to `remainder`.
+    remainder_step_count: int = 0
 
     def add_entry(self, entry: StepEntry) -> "StepLog":
         entries = *self.entries, replace(entry, start=self.issued_label)
@@ -186,44 +192,13 @@ class StepLog:
         indexes = unite_ranges([log.unreplicated_indexes, *(entry.update_indexes for entry in published)])
         return replace(log, unreplicated=own_head if published else log.unreplicated, unreplicated_indexes=indexes)
 
-    def compute_remainder_factor(self, divisor: float) -> float:
-        """Return the factor of the remainder in an upload for a block with `divisor`.
-
-        In a large cohort, a row that only this trainer changes has the same correction from many steps.
-        """
-        return min(1.0, MAX_REMAINDER_GAIN * divisor / self.remainder_divisor) if self.remainder_divisor else 1.0
-
-    def keep_unsent_rows(self, author_id: int, added: Manifest, projector: Projector, bounds: Bounds) -> "StepLog":
-        """Return the log after a compressed block with the manifest `added`, before `drop_published`.
-
-        An upload has the selected rows of its entries and of the remainder. The block names those rows, so they count
-        once even if the entries were also uploaded with other ones.
-        """
-        entries = [each for each in self.entries if added.count_labels(each.author_id, each.stop - 1, each.stop)]
-        if not (entries or added.get_stop(author_id)):
-            return self
-        is_lent, mask = any(entry.is_lent for entry in entries), projector.build_mask()
-        if mask.all():
-            return self if is_lent else replace(self, remainder=create_zero_mass())
-        remainder = np.zeros(bounds[-1], np.float32)
-        for entry in entries:
-            remainder += round_to_float32(decode_mass(entry.data, bounds))
-        remainder[mask] = 0
-        divisor = projector.projection.divisor
-        if len(self.remainder):
-            factor = self.compute_remainder_factor(divisor)
-            np.add(remainder, self.remainder * np.float32(factor), out=remainder, where=is_lent or ~mask)
-            divisor = max(divisor, factor * self.remainder_divisor)
-        return replace(self, remainder=compact_mass(remainder), remainder_divisor=divisor)
-
-    def drop_stale_remainder(self, block_count: int) -> "StepLog":
-        is_stale = len(self.remainder) and block_count - self.last_step_block_count > MAX_REMAINDER_AGE_BLOCKS
-        return replace(self, remainder=create_zero_mass()) if is_stale else self
+    def drop_remainder(self) -> "StepLog":
+        return replace(self, remainder=create_zero_mass(), lent_rows=create_zero_mass())
 
     def record_origin_change(self) -> "StepLog":
         entries = tuple(replace(entry, has_other_origin=True) for entry in self.entries)
         count = self.origin_change_count + 1
-        return replace(self, entries=entries, remainder=create_zero_mass(), origin_change_count=count)
+        return replace(self.drop_remainder(), entries=entries, origin_change_count=count)
 
     def lend_oldest(self) -> "StepLog":
         return replace(self, entries=(replace(self.entries[0], is_lent=True), *self.entries[1:]))

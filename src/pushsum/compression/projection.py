@@ -7,6 +7,7 @@ A projection for sparse rows appends a segment of *row counts*: for each row, ho
 
 import math
 import random
+import struct
 import zlib
 from dataclasses import dataclass, replace
 from functools import lru_cache
@@ -14,6 +15,7 @@ from itertools import accumulate, pairwise
 from typing import Annotated
 
 import numpy as np
+import xxhash
 
 from pushsum.base.arrays import Array, Bounds, Float64Array
 from pushsum.base.constraints import Range
@@ -42,6 +44,10 @@ class Projection:
     @classmethod
     def from_rows(cls, is_selected: Array, grid_steps: Float64Array) -> "Projection":
         return cls(compress_bytes(np.packbits(is_selected), zlib.Z_RLE), tuple(grid_steps.tolist()))
+
+    def compute_digest(self) -> int:
+        """Return a 48-bit digest of `rows` and `divisor`, which a block keeps. It is 0 without row counts."""
+        return xxhash.xxh3_64_intdigest(struct.pack("<d", self.divisor) + self.rows) >> 16 | 1 if self.divisor else 0
 
 
 class Projector:

@@ -208,6 +208,8 @@ class ShareCore:
             if not self.node.is_offline:
                 self._copies.advance()
             self.node.advance()
+            if self.node.run_state is RunState.LEAVING:
+                self._save_remainder_step()
 
     def get_round_deadline(self) -> float:
         return self._clock.get_time(self._started_round + 1)
@@ -258,8 +260,32 @@ class ShareCore:
         except InvalidInputError:
             node.counters["excessive_updates_refused"] += 1
             raise
-        update_index, scale = receipts.count + 1, 1.0
-        if as_step:
+        receipt = self._save_update(
+            delta, update_id, digest, step_weight if as_step else None, compress, base_round_index, form_id
+        )
+        if checkpoint is not None:
+            self.save_checkpoint(checkpoint)
+        return receipt
+
+    def _save_remainder_step(self) -> None:
+        """Save an uncompressed step of zeros if earlier steps have unsent rows, which it takes along."""
+        if (step_weight := self.node.engine.steps.find_remainder_weight()) is not None:
+            delta, update_id = np.zeros(self.schema.size, np.float32), f"pushsum-remainder-{self.state.receipts.count}"
+            self._save_update(delta, update_id, compute_update_digest(delta, True), step_weight)
+
+    def _save_update(
+        self,
+        delta: Array,
+        update_id: str,
+        digest: str,
+        step_weight: float | None,
+        compress: bool = False,
+        base_round_index: int | None = None,
+        form_id: str | None = None,
+    ) -> Receipt:
+        """Save a step, or a plain update if `step_weight` is None."""
+        node, update_index, scale = self.node, self.state.receipts.count + 1, 1.0
+        if step_weight is not None:
             steps, compress = node.engine.steps, compress and not node.engine.is_alone
             saved_weight = steps.limit_weight(step_weight, base_round_index)
             scale = steps.save_step(
@@ -269,11 +295,9 @@ class ShareCore:
         else:
             node.engine.save_update(delta, update_index)
         receipt = Receipt(update_id, update_index, self._clock.round_index, scale, digest, self.state.generation_number)
-        receipt = replace(receipt, is_scale_exact=not as_step)
+        receipt = replace(receipt, is_scale_exact=step_weight is None)
         node.save_clock()
         node.writer.write_record(ReceiptIssued(receipt, None if form_id == update_id else form_id), sync=True)
-        if checkpoint is not None:
-            self.save_checkpoint(checkpoint)
         return receipt
 
     def announce_step_weight(self, step_weight: float, now: float) -> None:

@@ -89,6 +89,8 @@ class Handover:
             term = stripe.ownership.term
             if stripe.author.has_uncounted_mass or stripe.step_author.log.entries:
                 return f"its join or its updates are not yet published in stripe {index}"
+            if self.goal is Goal.LEAVE and len(stripe.step_author.log.remainder):
+                return f"the unsent rows of its steps are not yet published in stripe {index}"
             if stripe.replica.unreplicated and not is_alone:
                 return f"no other peer has saved its last block of stripe {index}"
             has_account = stripe.ownership.owned_ids or stripe.ownership.is_transfer_spreading

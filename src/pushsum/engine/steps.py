@@ -7,6 +7,7 @@ import numpy as np
 
 from pushsum.accounts.joins import MAX_JOIN_VERSION
 from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
+from pushsum.accounts.step_remainder import can_move_remainder
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.limits import BoundedDict
@@ -26,8 +27,6 @@ from pushsum.tensors.arithmetic import compute_rms
 _MAX_STEP_WEIGHT_RATIO = 4
 # That of a trainer or a job that is given no `weight`.
 _DEFAULT_WEIGHT = 1.0
-# An upload has at least about this part of the RMS of the remainder. It matters once the steps shrink.
-_SENT_REMAINDER_RATIO = 0.25
 
 
 class Steps:
@@ -54,6 +53,13 @@ class Steps:
     @property
     def _is_full(self) -> bool:
         return any(len(log.entries) >= MAX_PENDING_STEP_COUNT for log in self._context.state.step_logs)
+
+    def find_remainder_weight(self) -> float | None:
+        """Return the weight for a step of zeros, if one must be saved now so that the remainder is published."""
+        state = self._context.state
+        if any(log.entries for log in state.step_logs) or not any(map(can_move_remainder, state.step_logs)):
+            return None
+        return state.joins[state.join_id].step_weight or to_float(state.weight_units)
 
     def compute_kept_fraction(self, update_index: int, author_id: int, stop: int) -> float:
         """Return the fraction of a published step, which has that label, that no merge has discarded."""
@@ -109,7 +115,8 @@ class Steps:
     ) -> float:
         """Save a training step, and return the scale that it would have with the divisors of the last blocks.
 
-        With `compress`, a block may have it rounded, and leave rows of it to this peer's later steps.
+        With `compress`, a block may have it rounded, and leave rows of it to this peer's later steps. A step
+        that cannot be sparse takes all such rows along.
         """
         if self._is_full:
             raise StepQueueFullError(
@@ -120,10 +127,17 @@ class Steps:
         next_weight, step_weight = step_weight, self.limit_weight(step_weight, base_round_index)
         context, state, weight_units = self._context, self._context.state, to_units(step_weight)
         bounds = state.schema.bounds
+        compress = compress and context.settings.mixing != "pairs" and state.schema.size >= MIN_MODEL_SIZE
+        is_sparse = compress and context.settings.step_rows == "sparse"
+        has_remainders = [not is_sparse and can_move_remainder(log) for log in state.step_logs]
+        if any(has_remainders):
+            delta = self._add_remainders(delta, step_weight, has_remainders)
         rms = compute_rms(delta, bounds) * step_weight
         peaks = Segments(bounds).compute_peaks(delta).astype(np.float64) * step_weight
-        upload_rms = self._predict_upload_rms(rms) if compress else ()
-        for stripe, base in zip(self._stripes, bases, strict=True):
+        upload_rms = tuple(rms.tolist()) if compress and fits_levels(state, rms) else ()
+        for stripe, base, has_remainder in zip(self._stripes, bases, has_remainders, strict=True):
+            # With the base of the remainder's steps, the divisor is at least the cohort of their block.
+            step_count = stripe.step_author.log.remainder_step_count if has_remainder else base.step_count
             mass, tensors = (
                 np.multiply(stripe.layout.select(delta), step_weight, dtype=np.float64),
                 stripe.layout.tensor_range,
@@ -136,7 +150,8 @@ class Steps:
                 update_index,
                 self._min_label,
                 upload_rms[tensors],
-                base,
+                replace(base, step_count=step_count),
+                has_remainder,
             )
         self._activity.record_step(context, next_weight)
         self._saved_times.put(update_index, context.clock.now)
@@ -202,17 +217,12 @@ class Steps:
         version = min(join.version + 2, MAX_JOIN_VERSION - 1)
         self._joins.merge_joins({join_id: replace(join, version=version, step_weight=step_weight)})
 
-    def _predict_upload_rms(self, rms: Float64Array) -> tuple[float, ...]:
-        """Return `StepEntry.rms` for all tensors of a step with `rms`, or nothing if it cannot be compressed."""
-        state, energies = self._context.state, np.zeros(len(rms))
-        if self._context.settings.mixing == "pairs" or state.schema.size < MIN_MODEL_SIZE:
-            return ()
-        for stripe, log in zip(state.stripes, state.step_logs, strict=True):
-            if len(log.remainder):
-                energies[stripe.tensor_range] += compute_rms(log.remainder, stripe.bounds) ** 2 * np.diff(stripe.bounds)
-        remainder_rms = np.sqrt(energies / np.diff(state.schema.bounds))
-        rms = np.maximum(rms, _SENT_REMAINDER_RATIO * remainder_rms)
-        return tuple(rms.tolist()) if fits_levels(state, rms) else ()
+    def _add_remainders(self, delta: Array, step_weight: float, has_remainders: Sequence[bool]) -> Float64Array:
+        state, total = self._context.state, delta.astype(np.float64)
+        for stripe, log, has_remainder in zip(state.stripes, state.step_logs, has_remainders, strict=True):
+            if has_remainder:
+                stripe.select(total)[:] += log.remainder / np.float64(step_weight)
+        return total
 
     def _compute_scale(self, step_weight: float, factors: Sequence[float]) -> float:
         """Return the scale of an update that moves the estimate as far as a step with the stripes' `factors`."""

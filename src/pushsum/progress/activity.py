@@ -190,7 +190,8 @@ class Announcer:
         bases = [each.base for each in entries if each.base]
         if not bases:
             return StepBase(self._context.state.progress[self._stripe_index].step_count, step_weight)
-        return replace(bases[0], announced_weight=max(each.announced_weight for each in bases))
+        oldest = min(bases, key=lambda each: each.step_count)
+        return replace(oldest, announced_weight=max(each.announced_weight for each in bases))
 
 
 def _has_other_owner(first: Heartbeat, second: Heartbeat) -> bool:

@@ -11,18 +11,19 @@ from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.grid import compute_training_steps, find_fine_segments, find_large_segments
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
-from pushsum.accounts.records import StepLent, StepSaved, StepsUploaded
-from pushsum.accounts.step_log import StepEntry, StepLog, combine_bounds, combine_rms
+from pushsum.accounts.records import SparseUploadSent, StepLent, StepSaved, StepsUploaded
+from pushsum.accounts.step_log import SparseUpload, StepEntry, StepLog, combine_bounds, combine_rms
+from pushsum.accounts.step_remainder import compute_remainder_factor
 from pushsum.accounts.sums import Lane, SumHeader, Term, add_masses, decode_mass
 from pushsum.aggregation.uploader import Upload
-from pushsum.base.arrays import Float64Array
+from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.weights import to_float
 from pushsum.codec.exact import encode_fixed_point, round_to_fixed_point
 from pushsum.codec.masked_sums import measure_extent
 from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
 from pushsum.progress.activity import Activity, Announcer
-from pushsum.progress.step_compression import draw_row_counts, encode_levels, project_upload
+from pushsum.progress.step_compression import draw_row_counts, encode_levels, predict_sparse_rms, project_upload
 from pushsum.progress.step_staleness import drop_step, has_caught_up, is_committed, is_stale
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
@@ -108,6 +109,7 @@ class StepAuthor:
         min_label: int,
         upload_rms: tuple[float, ...],
         base: StepBase,
+        has_remainder: bool,
     ) -> None:
         """Log `mass`. `rms` and `peaks` are those of each segment's whole tensor. `upload_rms` is `StepEntry.rms`."""
         context, index, bounds = self._context, self._stripe.index, self._stripe.bounds
@@ -136,7 +138,7 @@ class StepAuthor:
             rms=upload_rms,
             base=base,
         )
-        context.save_record(StepSaved(index, entry))
+        context.save_record(StepSaved(index, entry, has_remainder))
         self._unsent_indexes = indexes
 
     def take_offer(self, offerer: Offerer) -> EntryOffer | None:
@@ -157,7 +159,8 @@ class StepAuthor:
         if offer is None or not offer.has_update:
             return offer
         self._is_slow = offerer.is_slow
-        return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(combine_rms(entries)))
+        rms = predict_sparse_rms(context.state, self._stripe.index, combine_rms(entries))
+        return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(rms))
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
         is_repeated = self._loan is not None and self._loan.collection_id == collection.collection_id
@@ -182,7 +185,8 @@ class StepAuthor:
         terms = (Term(part, header.weight_units, mass),)
         # In pairs, the upload can be the rest of a step.
         mass = terms[0].compute_mass()
-        upload = Upload(kind, header, mass, True, partial(self._commit_upload, entries), terms, segments, extent)
+        commit = partial(self._commit_upload, entries, collection.kind.projection, self.log.remainder)
+        upload = Upload(kind, header, mass, True, commit, terms, segments, extent)
         return replace(
             upload,
             record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
@@ -207,11 +211,19 @@ class StepAuthor:
         digest = self._replica.progress.origin_digest
         return UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch, model_digest=digest)
 
-    def _commit_upload(self, entries: list[StepEntry]) -> bool:
-        """Return whether `entries` may still be sent. If so, save that every stripe must publish them."""
+    def _commit_upload(self, entries: list[StepEntry], projection: Projection | None, remainder: Array) -> bool:
+        """Return whether `entries` may still be sent. If so, save that every stripe must publish them.
+
+        `remainder` is that of the log when the upload was prepared.
+        """
         saved = [each for each in self.log.entries if each in entries]
         if len(saved) < len(entries) or not all(map(self._may_upload, saved)):
             return False
+        if projection is not None and projection.divisor:
+            has_changed = remainder is not self.log.remainder and len(remainder) + len(self.log.remainder) > 0
+            if has_changed and not entries[0].is_lent:
+                return False
+            self._context.save_record(SparseUploadSent(self._stripe.index, SparseUpload(saved[0].stop, projection)))
         if not all(each.upload_stop for each in saved):
             entry_id = EntryId(saved[0].author_id, saved[0].stop - 1, saved[-1].stop)
             for stripe in self._context.state.stripes:
@@ -233,8 +245,10 @@ class StepAuthor:
         projector, rng = get_projector(self._context.state.schema, self._stripe, projection), self._context.rng
         step_weight = to_float(header.weight_units)
         row_counts = draw_row_counts(projector, mass, step_weight, rng) if projector.has_row_counts else None
-        if len(self.log.remainder) and not any(entry.is_lent for entry in entries):
-            mass += self.log.remainder * np.float64(self.log.compute_remainder_factor(projection.divisor))
+        if projection.divisor and not any(entry.is_lent for entry in entries):
+            rms = predict_sparse_rms(self._context.state, self._stripe.index, rms)
+            if len(self.log.remainder):
+                mass += self.log.remainder * np.float64(compute_remainder_factor(self.log, projection.divisor))
         upload = project_upload(projector, mass, np.array(rms), grid_steps, extent, rng)
         if upload is None or row_counts is None:
             return upload

@@ -21,6 +21,7 @@ from pushsum.compression.rows import (
     has_unsent_rows,
     select_rows,
 )
+from pushsum.tensors.arithmetic import compute_rms
 
 # The grid step of an upload over the members' RMS, and of a block over its own. Rounding the block keeps its size from
 # growing with the number of trainers.
@@ -36,11 +37,25 @@ _MAX_UPLOAD_INTEGER = 2.0**22
 # so a sum can be this much wider than that of random steps. A wider one needs a refinement.
 _SPREAD_RATIOS = {False: 1.4, True: 1.6}
 _ROUNDING_VARIANCE = 1 / 6
+# A sparse upload has at least about this part of the RMS of the remainder. It matters once the steps shrink.
+_SENT_REMAINDER_RATIO = 0.25
 
 
 def encode_levels(rms: Sequence[float]) -> bytes:
     """Return a byte for each value of `rms`, which is the RMS of a step in the whole tensor of one segment."""
     return bytes(min(255, max(0, round(2 * math.log2(each)) + _LEVEL_OFFSET)) if each else 0 for each in rms)
+
+
+def predict_sparse_rms(state: ReplicaState, stripe_index: int, step_rms: tuple[float, ...]) -> tuple[float, ...]:
+    """Return `step_rms`, a result of `combine_rms`, or more if the present remainder would dominate its upload."""
+    if not step_rms or not any(len(log.remainder) for log in state.step_logs):
+        return step_rms
+    tensors, energies = state.stripes[stripe_index].tensor_range, np.zeros(len(state.schema.bounds) - 1)
+    for stripe, log in zip(state.stripes, state.step_logs, strict=True):
+        if len(log.remainder) and stripe.tensor_range.start < tensors.stop and tensors.start < stripe.tensor_range.stop:
+            energies[stripe.tensor_range] += compute_rms(log.remainder, stripe.bounds) ** 2 * np.diff(stripe.bounds)
+    remainder_rms = np.sqrt(energies / np.diff(state.schema.bounds))[tensors]
+    return tuple(np.maximum(step_rms, _SENT_REMAINDER_RATIO * remainder_rms).tolist())
 
 
 def fits_levels(state: ReplicaState, rms: Float64Array) -> bool:

@@ -7,7 +7,7 @@ from dataclasses import replace
 from pushsum.accounts.branches import BranchHead, StepBlock
 from pushsum.accounts.cohorts import Cohort, find_peak_weight
 from pushsum.accounts.origins import BranchOrigin, Sketch
-from pushsum.accounts.step_log import MAX_REMAINDER_GAIN
+from pushsum.accounts.step_remainder import MAX_REMAINDER_GAIN
 from pushsum.accounts.sums import Sum, encode_mass
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.plan import separate_slow_offers

@@ -18,7 +18,12 @@ from pushsum.accounts.records import (
 from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState, apply_record
 from pushsum.storage.migrations.format3_gaps import unseal_foreign_entries
 from pushsum.storage.migrations.format3_merges import prepare_format3_merge
-from pushsum.storage.migrations.format3_steps import apply_step_record, convert_steps, drop_stale_remainder
+from pushsum.storage.migrations.format3_steps import (
+    apply_step_record,
+    convert_steps,
+    drop_remainder_before_dense_block,
+    drop_stale_remainder,
+)
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
 
@@ -39,8 +44,10 @@ def migrate_format3(snapshot: Payload, batches: Iterator[Payload], _: BlobLoader
 def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
     """Apply `record` as its writer did, since other peers hold the same bits and later records depend on them."""
     match record:
-        case ReplicaChanged(StepBlockApplied() as applied) if len(applied.block.parents) > 1:
-            prepare_format3_merge(state.replica, applied)
+        case ReplicaChanged(StepBlockApplied() as applied):
+            if len(applied.block.parents) > 1:
+                prepare_format3_merge(state.replica, applied)
+            drop_remainder_before_dense_block(state.replica, applied)
         case ReplicaChanged(StepSaved() | StepDropped() as step_record):
             apply_step_record(state.replica, step_record)
             return

@@ -2,13 +2,15 @@
 
 from dataclasses import replace
 
+from pushsum.accounts import step_remainder
 from pushsum.accounts.branches import Branch, Progress
-from pushsum.accounts.records import StepDropped, StepSaved
+from pushsum.accounts.records import StepBlockApplied, StepDropped, StepSaved
 from pushsum.accounts.state import ReplicaState
-from pushsum.accounts.step_log import StepEntry, StepLog, combine_bounds, combine_rms
+from pushsum.accounts.step_log import SparseUpload, StepEntry, StepLog, combine_bounds, combine_rms
 from pushsum.accounts.sums import add_masses, decode_mass, encode_mass
 from pushsum.base.arrays import Bounds
 from pushsum.base.weights import to_units
+from pushsum.compression.projection import Projection
 from pushsum.core.state import ShareState
 
 _MAX_ENTRY_COUNT = 4
@@ -26,7 +28,18 @@ def apply_step_record(state: ReplicaState, record: StepSaved | StepDropped) -> N
 def drop_stale_remainder(state: ReplicaState, stripe_index: int) -> None:
     """Follows each change of the progress. Format 3 counted all blocks, and so never fewer than the current format."""
     block_count = state.progress[stripe_index].block_count
-    state.step_logs[stripe_index] = state.step_logs[stripe_index].drop_stale_remainder(block_count)
+    state.step_logs[stripe_index] = step_remainder.drop_stale_remainder(state.step_logs[stripe_index], block_count)
+
+
+def drop_remainder_before_dense_block(state: ReplicaState, record: StepBlockApplied) -> None:
+    """Format 3 dropped the remainder at a compressed block of this peer's step that was not sparse."""
+    block, index = record.block, record.stripe_index
+    if block.projection is None or block.projection.divisor or not len((log := state.step_logs[index]).remainder):
+        return
+    added = block.expand_manifest(state.progress[index].find_parent(block).header.manifest).manifest
+    entries = step_remainder.list_added_entries(log, added)
+    if (entries or added.get_stop(state.peer_id)) and not any(each.is_lent for each in entries):
+        state.step_logs[index] = log.drop_remainder()
 
 
 def convert_steps(state: ShareState) -> None:
@@ -49,9 +62,17 @@ def convert_steps(state: ShareState) -> None:
     ]
     for index in range(len(state.replica.stripes)):
         _convert_block_counts(state.replica, index)
+        _assume_sparse_upload(state.replica, index)
     for key, receipt in receipts.recent.items():
         if receipts.find_step_label(receipt.update_index) is not None:
             receipts.recent[key] = replace(receipt, is_scale_exact=False)
+
+
+def _assume_sparse_upload(state: ReplicaState, stripe_index: int) -> None:
+    """Format 3 did not record whether an upload of a pending step had rows of the remainder."""
+    if (log := state.step_logs[stripe_index]).entries and len(log.remainder):
+        upload = SparseUpload(log.entries[-1].stop, Projection(b"", ()))
+        state.step_logs[stripe_index] = step_remainder.add_sparse_upload(log, upload)
 
 
 def _convert_block_counts(state: ReplicaState, stripe_index: int) -> None:

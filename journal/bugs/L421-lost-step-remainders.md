@@ -1,0 +1,29 @@
+# L421: the unsent rows of final steps were lost, with `step_rows=sparse` (partly fixed)
+
+**Found by.** Independent testers (language models). The changes of settings showed on real processes. The hang was a lead from the code, and the other forms were documented limits.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| Switching to `all` erased 90% of a final step. | A projection without row counts has no divisor, so the remainder was scaled by 0 and then cleared as sent. | Only sparse uploads and blocks touch the remainder. A step that cannot be sparse takes it along, in the record that saves the step. |
+| In pairs, or with `compress_steps=False`, it was never sent. | Only compressed uploads had it. | The same. |
+| `leave` lost it. | Nothing sent it. | A leaver saves an uncompressed step of zeros, and waits for that. |
+| An author that learned of its step from a whole branch lost it, and that step's unsent rows. | A branch did not show which rows the block had. | The author saves the projection of each sparse upload. A branch has a digest of the projection of each author's last block. |
+| A lent step lost rows: 13% of the progress in the test. | Its block added them to the remainder, and the block of an earlier upload then cleared them as sent. | They wait beside the remainder until those uploads have ended. |
+| A step of zeros was never published. | Its grid was fixed when it was saved, before the previous block had left a remainder. It then refused every projection as too fine. | The grid follows the remainder at each offer. |
+
+A remainder is one phone's typing, so no neighbor gets it. It travels only as part of a step, and waits for a full batch whenever a step would.
+
+**Wrong guess: a step of zeros can carry the remainder with its own divisor.** If the other trainers have stopped, ten corrections that were each 1/201 of their blocks would then count whole.
+That step now has the base of the remainder's last step, so its divisor is at least that block's cohort.
+
+**Test.** `tests/engine/test_step_remainder.py` and `tests/protocol/test_leaving_trainers.py`.
+
+**Cost.** Nothing under the defaults. With `sparse`, each upload syncs a record with its bitmap of rows, and a branch's header has 8 more bytes for each block that is an author's last.
+A leaver's last round is uncompressed for all trainers, and its `leave` times out while there is no full batch. Its step of zeros has a receipt, with an id that starts with `pushsum-remainder-`.
+
+**Open.** These still lose a remainder. No fix was tried for the last two.
+
+- An uninstall. No fix is possible: a second disk would show one phone's typing, and shares on two disks would cost more than the rows that `sparse` omits.
+- 64 blocks without a step of its author. Keeping it lets [rows overshoot](W284-late-rows-overshoot.md).
+- A copy of the directory, since both copies would send it, and it has no label. `test_a_moved_directory_keeps_its_remainder` is an expected failure.
+- A whole branch that adds a lent step together with a later one, or whose merged branches disagree on the author's last block.

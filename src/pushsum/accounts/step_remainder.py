@@ -1,0 +1,121 @@
+"""The rows of an author's published steps that their blocks did not have, with `step_rows=sparse`.
+
+A row leaves the remainder in one of two ways, and each takes the path of a step, with its masks and batches:
+
+| While | The row is added to | And leaves the remainder |
+|---|---|---|
+| blocks are sparse | each upload whose projection selects it | when a block has that upload |
+| they are not, or the peer leaves | the next step, as that is saved | with the record of that step |
+"""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+
+from pushsum.accounts.author_divisors import AuthorDivisors
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.step_log import SparseUpload, StepEntry, StepLog
+from pushsum.accounts.sums import compact_mass, create_zero_mass, decode_mass
+from pushsum.base.arrays import Array, Bounds
+from pushsum.compression.projection import Projection, Projector
+from pushsum.tensors.arithmetic import round_to_float32
+
+# After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
+MAX_REMAINDER_AGE_BLOCKS = 64
+# Once the divisor falls, a remainder moves the model at most this many times as far as it would have in its own blocks.
+MAX_REMAINDER_GAIN = 1.5
+_MAX_SPARSE_UPLOAD_COUNT = 32
+
+
+def compute_remainder_factor(log: StepLog, divisor: float) -> float:
+    """Return the factor of the remainder in an upload for a block with `divisor`.
+
+    In a large cohort, a row that only this trainer changes has the same correction from many steps.
+    """
+    return min(1.0, MAX_REMAINDER_GAIN * divisor / log.remainder_divisor) if log.remainder_divisor else 1.0
+
+
+def can_move_remainder(log: StepLog) -> bool:
+    """Return whether there is a remainder, and no upload that may still be published has rows of it."""
+    return bool(len(log.remainder)) and not log.sparse_uploads
+
+
+def add_sparse_upload(log: StepLog, upload: SparseUpload) -> StepLog:
+    uploads = (*(each for each in log.sparse_uploads if each != upload), upload)
+    return replace(log, sparse_uploads=uploads[-_MAX_SPARSE_UPLOAD_COUNT:])
+
+
+def keep_unsent_rows(log: StepLog, author_id: int, added: Manifest, projector: Projector, bounds: Bounds) -> StepLog:
+    """Return `log` after a compressed block with the manifest `added`, before `StepLog.drop_published`.
+
+    A sparse upload has the selected rows of its entries and of the remainder. The block names those rows, so they count
+    once even if the entries were also uploaded with other ones.
+    """
+    entries = list_added_entries(log, added)
+    if not (entries or added.get_stop(author_id)) or not (divisor := projector.projection.divisor):
+        return log
+    is_lent, mask = any(entry.is_lent for entry in entries), projector.build_mask()
+    if mask.all():
+        return log if is_lent else replace(log, remainder=create_zero_mass())
+    rows = np.zeros(bounds[-1], np.float32)
+    for entry in entries:
+        rows += round_to_float32(decode_mass(entry.data, bounds))
+    rows[mask] = 0
+    if is_lent and any(each.stop > entries[-1].stop for each in log.sparse_uploads):
+        lent_rows = _add_rows(log.lent_rows, rows)
+        return replace(log, lent_rows=lent_rows, remainder_divisor=max(divisor, log.remainder_divisor))
+    if len(log.remainder):
+        factor = compute_remainder_factor(log, divisor)
+        np.add(rows, log.remainder * np.float32(factor), out=rows, where=is_lent or ~mask)
+        divisor = max(divisor, factor * log.remainder_divisor)
+    base_step_count = min((each.base.step_count for each in entries if each.base), default=log.remainder_step_count)
+    return replace(log, remainder=compact_mass(rows), remainder_divisor=divisor, remainder_step_count=base_step_count)
+
+
+def keep_branch_rows(
+    log: StepLog,
+    author_id: int,
+    manifest: Manifest,
+    divisors: AuthorDivisors,
+    get_projector: Callable[[Projection], Projector],
+    bounds: Bounds,
+) -> StepLog:
+    """Like `keep_unsent_rows`, for a whole branch whose `manifest` has new steps of `author_id`.
+
+    The branch identifies the projection of the author's last block. If that does not show which rows were sent, the
+    remainder is dropped, since none may count twice.
+    """
+    entries, digest = list_added_entries(log, manifest), divisors.find_projection_digest(manifest, author_id)
+    is_one_upload = len(entries) == 1 or not any(each.is_lent or each.author_id != author_id for each in entries)
+    if digest is None or not (entries and is_one_upload):
+        return log.drop_remainder()
+    if not digest:
+        return log
+    projections = (each.projection for each in log.sparse_uploads if each.projection.compute_digest() == digest)
+    if (projection := next(projections, None)) is None:
+        return log.drop_remainder()
+    return keep_unsent_rows(log, author_id, manifest, get_projector(projection), bounds)
+
+
+def finish_sparse_uploads(log: StepLog) -> StepLog:
+    """Forget the uploads whose entries have left `log`. Once none is left, `lent_rows` join the remainder."""
+    stops = {each.stop for each in log.entries}
+    if len(uploads := tuple(each for each in log.sparse_uploads if each.stop in stops)) < len(log.sparse_uploads):
+        log = replace(log, sparse_uploads=uploads)
+    if uploads or not len(log.lent_rows):
+        return log
+    return replace(log, remainder=_add_rows(log.remainder, log.lent_rows), lent_rows=create_zero_mass())
+
+
+def drop_stale_remainder(log: StepLog, block_count: int) -> StepLog:
+    is_stale = len(log.remainder) and block_count - log.last_step_block_count > MAX_REMAINDER_AGE_BLOCKS
+    return log.drop_remainder() if is_stale else log
+
+
+def list_added_entries(log: StepLog, manifest: Manifest) -> list[StepEntry]:
+    return [each for each in log.entries if manifest.count_labels(each.author_id, each.stop - 1, each.stop)]
+
+
+def _add_rows(first: Array, second: Array) -> Array:
+    return compact_mass(first + second if len(first) else second)

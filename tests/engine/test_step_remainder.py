@@ -1,0 +1,152 @@
+"""The rows that sparse blocks have omitted count once, whatever happens to their author."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from pushsum.aggregation import batch
+from pushsum.compression import rows
+from pushsum.engine.engine import Engine
+from pushsum.progress import step_compression
+from pushsum.progress.step_writer import StepWriter
+from pushsum.replication import replica
+from tests.engine.test_step_compression import Training, measure_error, read_remainder, submit_correction
+from tests.engine.test_step_compression import fine_rounding as fine_rounding
+from tests.engine.test_step_compression import use_small_limits as use_small_limits
+
+
+def change_settings(training, **settings):
+    training.swarm.settings = replace(training.swarm.settings, **settings)
+    for node in training.nodes:
+        node.synced_count = len(node.log)
+        node.stop()
+        node.start()
+    training.swarm.run_rounds(12)
+
+
+@pytest.mark.parametrize("settings", [{"step_rows": "all"}, {"mixing": "pairs"}], ids=["all", "pairs"])
+def test_the_first_step_after_a_change_of_settings_has_the_remainder(fine_rounding, settings):
+    training = Training(3)
+    training.train(3)
+    assert all(read_remainder(node).any() for node in training.nodes)
+    change_settings(training, **settings)
+    training.train(1)
+    training.swarm.run_rounds(3)
+    assert not any(read_remainder(node).any() for node in training.nodes)
+    assert measure_error(training, slice(None)) < 1e-3
+
+
+def test_a_step_that_takes_the_remainder_along_has_the_divisor_of_its_rows(monkeypatch):
+    """The remainder has the same correction from 10 steps, each of which was 1/201 of its block."""
+    monkeypatch.setattr(rows, "SPARSE_ROW_FRACTION", 0.0)
+    monkeypatch.setattr(rows, "_MIN_OPTIONAL_ROW_FRACTION", 0.001)
+    training, own = Training(2, min_aggregation_count=3, min_cohort_count=1), slice(64 * 64, 256 * 64)
+    light, heavy = training.nodes
+    for _ in range(11):
+        submit_correction(training, heavy, slice(0), 200.0)
+        submit_correction(training, light, own)
+        training.wait_until_published()
+    training.swarm.run_rounds(10)
+    expected = (light.engine.get_estimate() + read_remainder(light) / 201)[own]
+    training.submit_step(light, compress=False, scale=0.0)
+    training.wait_until_published()
+    assert not read_remainder(light).any()
+    assert light.engine.get_estimate()[own] == pytest.approx(expected, abs=1e-3)
+
+
+def test_a_step_of_zeros_is_published_although_its_remainder_is_younger(fine_rounding, monkeypatch):
+    monkeypatch.setattr("pushsum.progress.step_writer.compute_divisor", lambda *_: 3.0)
+    training = Training(3)
+    training.train(1)
+    for node in training.nodes:
+        training.submit_step(node)
+    while not any(entry.upload_stop for log in training.nodes[0].state.step_logs for entry in log.entries):
+        training.swarm.run_rounds(0.002)
+    assert not any(read_remainder(node).any() for node in training.nodes)
+    training.train(1, scale=0.0)
+    assert measure_error(training, slice(None)) < 1e-3
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_an_author_that_learns_of_its_step_from_a_whole_branch_keeps_its_unsent_rows(
+    fine_rounding, monkeypatch, is_retried
+):
+    monkeypatch.setattr("pushsum.progress.step_writer.compute_divisor", lambda *_: 6.0)
+    training = Training(6, min_aggregation_count=3)
+    training.train(3)
+    author = next(node for node in training.nodes if not node.engine.owned_stripe_count)
+    with monkeypatch.context() as patch:
+        save_step_block = replica.Replica._save_step_block
+
+        def skip_block(self, *arguments, **options):
+            if self._context.state is not author.state:
+                save_step_block(self, *arguments, **options)
+
+        patch.setattr(replica.Replica, "advance", skip_for(author, replica.Replica.advance))
+        patch.setattr(replica.Replica, "_save_step_block", skip_block)
+        for node in training.nodes:
+            training.submit_step(node)
+        if is_retried:
+            fail_collections_with_other_rows(training, monkeypatch)
+        training.swarm.run_rounds(2)
+        assert author.has_pending_step() and len(author.state.step_logs[0].sparse_uploads) == 1 + is_retried
+        author.stop()
+    training.nodes.remove(author)
+    training.train(20)
+    training.nodes.append(author)
+    author.start()
+    training.swarm.run_rounds(12)
+    assert author.counters["branches_received"] >= 2 and not author.has_pending_step()
+    assert read_remainder(author).any() and measure_error(training, slice(None)) < 1e-3
+
+
+def test_a_lent_step_keeps_its_rows_if_its_block_precedes_that_of_a_later_upload(fine_rounding, monkeypatch):
+    training = Training(9, small_batch_policy="hold", min_cohort_count=1)
+    training.train(3)
+    slow, *fast = training.nodes
+    monkeypatch.setattr(Engine, "is_slow", property(lambda engine: engine is slow.engine))
+    monkeypatch.setattr(type(slow.engine._pace), "is_slow", property(lambda pace: pace is slow.engine._pace))
+    training.swarm.run_rounds(4)
+    monkeypatch.setattr("pushsum.progress.step_writer.compute_divisor", lambda *_: 9.0)
+    sums, settle_sum = [], StepWriter.settle_sum
+    with monkeypatch.context() as patch:
+        patch.setattr(StepWriter, "settle_sum", lambda *arguments: sums.append(arguments))
+        for nodes in (training.nodes, fast):
+            for node in nodes:
+                training.submit_step(node)
+            training.swarm.run_rounds(1.5)
+            select_all_rows(patch)
+    assert {collection.kind.has_lenders for _, collection, _ in sums} == {False, True}
+    for arguments in sorted(sums, key=lambda each: not each[1].kind.has_lenders):
+        settle_sum(*arguments)
+    training.wait_until_published()
+    training.swarm.run_rounds(1)
+    assert measure_error(training, slice(None)) < 1e-3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L421: the original might send it too")
+def test_a_moved_directory_keeps_its_remainder():
+    training = Training(3)
+    training.train(2)
+    node = training.nodes[1]
+    node.stop()
+    node.start(is_copy=True)
+    training.swarm.run_rounds(20)
+    assert read_remainder(node).any()
+
+
+def skip_for(node, method):
+    return lambda self: None if node.engine and self._context.state is node.state else method(self)
+
+
+def select_all_rows(monkeypatch):
+    monkeypatch.setattr(step_compression, "select_rows", lambda *arguments: np.ones_like(rows.select_rows(*arguments)))
+
+
+def fail_collections_with_other_rows(training, monkeypatch):
+    add_uploads = batch.BatchTask._finish
+    with monkeypatch.context() as patch:
+        select_all_rows(patch)
+        patch.setattr(batch.BatchTask, "_finish", lambda task, _: add_uploads(task, batch.Sum()))
+        training.swarm.run_rounds(1.5)
