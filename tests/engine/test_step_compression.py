@@ -165,12 +165,13 @@ def test_lent_steps_and_the_steps_that_pass_them_send_each_row_once(fine_roundin
 def test_a_step_without_compress_counts_whole_beside_compressed_ones():
     training = Training()
     training.train(2)
-    previous = training.nodes[0].engine.get_estimate()
+    previous, remainder = training.nodes[0].engine.get_estimate(), read_remainder(training.nodes[3])
     for node in training.nodes:
         training.submit_step(node, compress=node is not training.nodes[3], scale=float(node is training.nodes[3]))
     training.wait_until_published()
     change = training.nodes[0].engine.get_estimate() - previous
-    assert change == pytest.approx(training._steps[-5] / 8, abs=1e-3)
+    assert change == pytest.approx((training._steps[-5] + remainder) / 8, abs=1e-3)
+    assert not read_remainder(training.nodes[3]).any()
 
 
 def test_the_remainder_drains_once_the_steps_are_zero(fine_rounding):
