@@ -40,7 +40,7 @@ MEMBER_NAMES = {
         StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved
         StepsUploaded
         EntriesCounted WitnessWaitChanged AccountRenamed
-        JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent""",
+        JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent ForkPointsKept RivalInstalled""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

@@ -3,11 +3,11 @@
 import numpy as np
 import pytest
 
-from tests.protocol.faults import expect_failure, get_value, set_owner
+from pushsum.testing.simulator.swarm_checks import complete_handover
+from tests.protocol.faults import expect_failure, for_each_mixing, get_value, set_owner
 from tests.protocol.scenarios import assert_settles_at
 from tests.protocol.support import (
     FixedWorkload,
-    add_peer,
     assert_converges_to,
     create_swarm,
     restart_peer,
@@ -25,10 +25,7 @@ def fork_account(seed, *, is_transferred):
     assert_converges_to(swarm, 2.0)
     if is_transferred:
         set_owner(swarm, "e")
-    swarm.network.set_partition("abc")
-    for device in [swarm.restore_backup(backup, name, keeps_identity=True) for name, backup in backups.items()]:
-        device.start()
-    swarm.run_rounds(8)
+    restore_snapshots(swarm, backups)
     return swarm
 
 
@@ -48,35 +45,88 @@ def test_a_side_without_new_entries_never_replaces_the_other(restarted_names, is
     assert swarm.devices["b"].get_receipt(receipt.update_id).is_final
 
 
-def fork_with_entries_on_both_sides():
-    """Return a healed swarm whose restored side has dropped the join of "heavy", and has the average 2 itself."""
-    swarm = create_swarm("abcde", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
-    set_owner(swarm, "a")
-    backups = {name: swarm.take_backup(name) for name in "abc"}
-    add_peer(swarm, "heavy", None, weight=5.0)
-    assert_converges_to(swarm, 1.0)
-    swarm.network.set_partition("abc")
+def restore_snapshots(swarm, backups):
+    swarm.network.set_partition(backups)
     for device in [swarm.restore_backup(backup, name, keeps_identity=True) for name, backup in backups.items()]:
         device.start()
     swarm.run_rounds(8)
-    swarm.submit_update("b", {"w": np.full(8, 5.0)})
-    for name in ("d", "e", "heavy"):
-        swarm.devices[name].stop()
-    swarm.run_rounds(8)
-    swarm.network.heal()
-    for name in ("d", "e", "heavy"):
-        swarm.devices[name].start()
+
+
+def fork_with_entries_on_both_sides(**settings):
+    """Return a split swarm. The restored side has an update of "b", and the other a join and an update of "d".
+
+    It has no oracle, since one side's entries are missing from the heal until their rescue.
+    """
+    swarm = create_swarm("abcde", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}), **settings)
+    set_owner(swarm, "a")
+    swarm.submit_update("c", {"w": np.full(8, 5.0)})
+    assert_converges_to(swarm, 2.0)
+    swarm.run_rounds(10)
+    backups = {name: swarm.take_backup(name) for name in "abc"}
+    swarm.add_host("heavy", "de")
+    swarm.add_peer("heavy", model={"w": np.full(8, 3.0)}, weight=5.0)
+    swarm.submit_update("d", {"w": np.full(8, 20.0)})
+    assert_converges_to(swarm, 4.5)
+    restore_snapshots(swarm, backups)
+    swarm.submit_update("b", {"w": np.full(8, 10.0)})
     swarm.run_rounds(12)
     return swarm
 
 
-def test_the_updates_of_an_author_whose_join_a_fork_has_dropped_are_not_magnified():
+@for_each_mixing
+@pytest.mark.parametrize("stopped_names", [(), ("a",), ("d", "e", "heavy")])
+def test_a_fork_keeps_the_entries_of_both_sides(stopped_names, mixing):
+    swarm = fork_with_entries_on_both_sides(mixing=mixing)
+    for name in stopped_names:
+        complete_handover(swarm, name, is_permanent=False)
+    swarm.network.heal()
+    swarm.run_rounds(15)
+    for name in stopped_names:
+        swarm.devices[name].start()
+    assert_converges_to(swarm, 5.5)
+    assert all(not device.state.replica.rivals for device in swarm.devices.values())
+    swarm.submit_update("heavy", {"w": np.full(8, 2.0)})
+    assert_converges_to(swarm, 6.5)
+
+
+def heal_without_restored_owner():
     swarm = fork_with_entries_on_both_sides()
+    complete_handover(swarm, "a", is_permanent=False)
+    swarm.destroy_disk("a")
+    for name in ("d", "e", "heavy"):
+        swarm.devices[name].stop()
+    swarm.network.heal()
+    for name in ("d", "e", "heavy"):
+        swarm.devices[name].start()
+    swarm.run_rounds(15)
+    return swarm
+
+
+@expect_failure("L3: only the destroyed disk had the sum at the fork point")
+def test_a_fork_keeps_the_entries_of_both_sides_after_the_restored_owner_is_uninstalled():
+    assert get_value(heal_without_restored_owner(), "d") == pytest.approx(5.5, abs=0.01)
+
+
+def test_the_updates_of_an_author_whose_join_a_fork_has_dropped_are_not_magnified():
+    swarm = heal_without_restored_owner()
+    assert get_value(swarm, "d") == pytest.approx(1 + 15 / 5, abs=0.01)
     swarm.submit_update("heavy", {"w": np.full(8, 2.0)})
     swarm.run_rounds(8)
-    assert get_value(swarm, "d") == pytest.approx(1 + (5.0 + 5 * 2.0) / 10, abs=0.01)
+    assert get_value(swarm, "d") == pytest.approx(1 + (15 + 5 * 2.0) / 10, abs=0.01)
 
 
-@expect_failure("L3: if both sides of a fork have added entries, one side's are lost")
-def test_a_fork_keeps_the_entries_of_both_sides():
-    assert get_value(fork_with_entries_on_both_sides(), "d") == pytest.approx(1 + 5.0 / 10, abs=0.01)
+def test_two_copies_that_reach_the_same_height_both_keep_their_updates():
+    swarm = create_swarm("abc", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
+    set_owner(swarm, "a")
+    swarm.devices["a"].stop()
+    swarm.add_host("z", "bc")
+    swarm.network.set_partition("ab")
+    swarm.restore_backup(swarm.take_backup("a"), "z", keeps_identity=True).start()
+    swarm.devices["a"].start()
+    swarm.run_rounds(8)
+    swarm.submit_update("b", {"w": np.full(8, 3.0)})
+    swarm.submit_update("c", {"w": np.full(8, 6.0)})
+    swarm.run_rounds(8)
+    assert swarm.devices["b"].state.replica.accounts[0].heights == swarm.devices["c"].state.replica.accounts[0].heights
+    swarm.network.heal()
+    assert_converges_to(swarm, 4.0)

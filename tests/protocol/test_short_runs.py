@@ -4,6 +4,7 @@ import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol.faults import for_each_mixing, is_published, set_owner
+from tests.protocol.scenarios import install_settings
 from tests.protocol.support import (
     assert_converges_to,
     create_swarm,
@@ -99,6 +100,15 @@ def test_a_leaver_passes_on_the_account_of_its_earlier_run():
     start_peers(swarm, "cde")
     assert_converges_to(swarm, 1.0)
     swarm.run_rounds(4)
+    assert count_accounts(swarm, "b") == 1
+
+
+def test_new_settings_leave_a_running_owner_its_account():
+    swarm = create_swarm("abcde", stripe_count=1)
+    set_owner(swarm, "a")
+    stop_peers(swarm, "cde")
+    install_settings(swarm, "ab", metrics_window_s=123.0)
+    swarm.run_rounds(8)
     assert count_accounts(swarm, "b") == 1
 
 

@@ -74,6 +74,11 @@ class Head:
     # By block id and oldest first, the remainders that the final sum lacks.
     remainders: dict[Identifier, Remainder] = field(default_factory=dict, hash=False)
 
+    @property
+    def checksum(self) -> int:
+        """A short form of `block_id`, which is never 0."""
+        return 1 + self.block_id % 999_999
+
 
 @dataclass(frozen=True, slots=True)
 class Block:

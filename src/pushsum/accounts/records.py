@@ -6,10 +6,11 @@ from functools import partial
 import numpy as np
 
 from pushsum.accounts import step_remainder
-from pushsum.accounts.account import AccountHeader, AccountSet, Block
+from pushsum.accounts.account import Account, AccountHeader, AccountSet, Block
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
 from pushsum.accounts.copies import replace_peer_id
+from pushsum.accounts.forks import list_fork_points, select_rivals
 from pushsum.accounts.joins import Join, decode_joins
 from pushsum.accounts.origins import BranchOrigin, are_compatible
 from pushsum.accounts.state import ReplicaState, WitnessWait
@@ -265,6 +266,20 @@ class MoveDecided:
     """The copy has taken the place of its original, or has seen that run."""
 
 
+@dataclass(frozen=True, slots=True)
+class ForkPointsKept:
+    """This peer is about to use the accounts of an earlier run, although some member has not been a witness."""
+
+    stripe_index: int
+
+
+@dataclass(frozen=True, slots=True)
+class RivalInstalled:
+    stripe_index: int
+    header: AccountHeader
+    masses: tuple[bytes, ...]
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -295,6 +310,8 @@ ReplicaRecord = (
     | RemainderAdded
     | JoinUnsettled
     | SparseUploadSent
+    | ForkPointsKept
+    | RivalInstalled
 )
 
 
@@ -328,6 +345,7 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             if is_own:
                 state.logs[index] = _mark_unreplicated(state.logs[index], block, accounts)
             _set_accounts(state, index, accounts)
+            _update_rivals(state, index, [])
         case RemainderSaved(index, block_id, data):
             state.logs[index] = state.logs[index].add_remainder(block_id, data, state.accounts[index].remainders)
         case RemainderAdded(index, data, factor, has_update):
@@ -338,7 +356,15 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             state.logs[index] = state.logs[index].mark_replicated({account_id})
         case AccountInstalled(index, header, masses):
             account = header.attach_payloads(masses, state.stripes[index].bounds)
-            _set_accounts(state, index, state.accounts[index].install_account(account))
+            previous = state.accounts[index]
+            _set_accounts(state, index, previous.install_account(account))
+            kept_ids = state.accounts[index].by_id.keys() - {account.head.account_id}
+            _update_rivals(state, index, [each for key, each in previous.by_id.items() if key not in kept_ids])
+        case RivalInstalled(index, header, masses):
+            _update_rivals(state, index, [header.attach_payloads(masses, state.stripes[index].bounds)])
+        case ForkPointsKept(index):
+            accounts, bounds = state.accounts[index], state.stripes[index].bounds
+            state.fork_points[index] = list_fork_points(accounts, state.logs[index], state.peer_id, bounds)
         case AccountRenamed(index, account_id, new_id):
             if account_id in (log := state.logs[index]).unreplicated:
                 state.logs[index] = replace(log, unreplicated=log.unreplicated | {new_id: 1})
@@ -483,6 +509,11 @@ def _mark_unreplicated(log: AuthorLog, block: Block, accounts: AccountSet) -> Au
     return replace(
         log, unreplicated=unreplicated, unreplicated_indexes=unite_ranges([log.unreplicated_indexes, *final])
     )
+
+
+def _update_rivals(state: ReplicaState, index: int, candidates: list[Account]) -> None:
+    if rivals := select_rivals([*state.rivals.pop(index, {}).values(), *candidates], state.accounts[index]):
+        state.rivals[index] = rivals
 
 
 def _set_accounts(state: ReplicaState, index: int, accounts: AccountSet) -> None:

@@ -11,9 +11,10 @@ from functools import cached_property
 import numpy as np
 from numpy.typing import DTypeLike
 
-from pushsum.accounts.account import AccountSet
+from pushsum.accounts.account import Account, AccountSet
 from pushsum.accounts.author_log import AuthorLog
 from pushsum.accounts.branches import Progress
+from pushsum.accounts.forks import ForkPoint
 from pushsum.accounts.joins import Join, JoinId, JoinMap, JoinTotals
 from pushsum.accounts.layout import split_model
 from pushsum.accounts.step_log import StepLog
@@ -74,6 +75,9 @@ class ReplicaState:
     # Whether another peer may have this peer's join. Until then, the join can move to a later generation.
     is_join_shared: bool = True
     move: PossibleMove | None = None
+    # Both by stripe index, and the rivals by their last block id. See `forks.py`.
+    fork_points: dict[int, tuple[ForkPoint, ...]] = field(default_factory=dict)
+    rivals: dict[int, dict[int, Account]] = field(default_factory=dict)
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:
@@ -94,7 +98,7 @@ class ReplicaState:
     def start_generation(self, number: int, schema: TensorSchema, base: Array) -> None:
         """Drop all mass, and keep only the joins."""
         self.generation_number, self.schema, self.base, self.move = number, schema, base, None
-        self.stripes = split_model(schema)
+        self.stripes, self.fork_points, self.rivals = split_model(schema), {}, {}
         count = len(self.stripes)
         self.accounts, self.logs = [AccountSet()] * count, [AuthorLog()] * count
         self.progress, self.step_logs = [Progress({})] * count, [StepLog()] * count

@@ -233,7 +233,7 @@ class ShareNode:
     def _has_no_addresses(self) -> bool:
         return not self.overlay.membership.has_addresses(counts_lost=True)
 
-    def _create_engine(self, *, is_copy: bool) -> Engine:
+    def _create_engine(self, *, is_copy: bool, is_confirmed: bool = False) -> Engine:
         if is_copy:
             self.writer.write_record(CopyDetected(), sync=True)
         self.peers.set_incarnation(self.rng.getrandbits(63))
@@ -252,6 +252,7 @@ class ShareNode:
             # Before its first start, a directory cannot tell whether it is a copy.
             is_copy=is_copy or self.state.identity is None,
             may_be_moved=self.state.identity is not None and self.state.identity.is_stopped,
+            is_confirmed=is_confirmed and not is_copy,
             activity=self._activity,
             metrics=self.metrics,
             is_name_revoked=self.documents.is_name_revoked,
@@ -260,7 +261,7 @@ class ShareNode:
     def _restart_engine(self) -> None:
         """Replace the engine as a restart would, and reconnect so that every partner reads a new Hello."""
         self.overlay.connections.close_all()
-        self.engine = self._create_engine(is_copy=self.engine.needs_new_id)
+        self.engine = self._create_engine(is_copy=self.engine.needs_new_id, is_confirmed=self.engine.is_confirmed)
         if self.run_state in HANDOVER_STATES:
             self.engine.begin_handover(self.run_state is RunState.LEAVING)
         self._budget.is_engine_stopped = self.is_offline

@@ -294,6 +294,7 @@ def estimate_replay_cost(state: ShareState, record: ShareRecord) -> float:
             | replica_records.EntryAdded()
             | replica_records.BlockApplied()
             | replica_records.AccountInstalled()
+            | replica_records.ForkPointsKept()
             | replica_records.BranchInstalled()
         ):
             return 1.0 / len(state.replica.stripes)

@@ -104,13 +104,14 @@ class Engine:
         wall_time: float,
         is_copy: bool,
         may_be_moved: bool = False,
+        is_confirmed: bool = False,
         activity: Activity,
         metrics: MetricsState | None = None,
         is_name_revoked: Callable[[str], bool] = lambda _: False,
     ) -> None:
         """Resume `state`. If it `is_copy` of another disk, it gets a new `peer_id`.
 
-        A copy `may_be_moved` if that disk had stopped cleanly.
+        A copy `may_be_moved` if that disk had stopped cleanly. See `Witnesses` for `is_confirmed`.
         `is_alone` returns whether the overlay knows of no address of another peer.
         """
         peer_id = rng.getrandbits(63) if is_copy or state.is_forked else state.peer_id
@@ -152,7 +153,7 @@ class Engine:
         ]
         self._offer_filters = [PollFilter(clock) for _ in state.stripes]
         trackers, replicas = [each.tracker for each in self._stripes], [each.replica for each in self._stripes]
-        self._witnesses = Witnesses(context, neighbors, replicas)
+        self._witnesses = Witnesses(context, neighbors, replicas, is_confirmed=is_confirmed)
         self._move_check = MoveCheck(context, neighbors, self._stripes)
         self._reporter = Reporter(context, neighbors, trackers, replicas)
         self._mixer: Mixer | None = None
@@ -167,6 +168,10 @@ class Engine:
             context, self._stripes, self._joins, self._activity, choose_step_label(state, wall_time, rng)
         )
         self._handover = Handover(context, neighbors, self._joins, self._stripes)
+
+    @property
+    def is_confirmed(self) -> bool:
+        return self._witnesses.is_confirmed
 
     @property
     def needs_new_id(self) -> bool:

@@ -304,7 +304,8 @@ class Ownership:
         self._repeat_count = self._repeat_count + 1 if is_latest else 0
         is_idle = self._repeat_count >= _IDLE_HEARTBEAT_COUNT
         self._heartbeat_at = clock.get_time(clock.swarm_round + 1) if is_idle else clock.now + clock.period_s
-        heartbeat = Heartbeat(account_id, heights[account_id], swarm_time, context.contact, epochs)
+        head = self._replica.accounts.by_id[account_id].head
+        heartbeat = Heartbeat(account_id, head.height, swarm_time, context.contact, epochs, head.checksum)
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
             self._replica.recency.record_own_heartbeat(is_alone=situation.is_alone)

@@ -13,6 +13,7 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 # The HELP text of any other field or counter is made from its name.
 _DESCRIPTIONS = {
     "account_forks": "Times that two copies of a data directory were found to have changed one account.",
+    "forks_rescued": "Losing sides of forked accounts whose entries this peer has added again.",
     "accounts_opened": "Accounts opened because no owner of a stripe was reachable.",
     "accounts_received": "Whole accounts downloaded to catch up.",
     "accounts_transferred": "Accounts passed to another owner.",

@@ -11,7 +11,7 @@ from collections.abc import Iterable, Iterator
 from itertools import islice
 from weakref import ref
 
-from pushsum.accounts.account import AccountForkError, AccountHeader, AccountSet, Block
+from pushsum.accounts.account import AccountForkError, AccountHeader, AccountSet, Block, Head
 from pushsum.accounts.branches import BranchHead, BranchHeader, ChainTotal, Progress, StepBlock
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.records import (
@@ -20,6 +20,7 @@ from pushsum.accounts.records import (
     BlockApplied,
     BlockReplicated,
     BranchInstalled,
+    RivalInstalled,
     StepBlockApplied,
     StepBlockReplicated,
 )
@@ -32,12 +33,14 @@ from pushsum.replication.link import Link
 from pushsum.replication.recency import Recency
 from pushsum.replication.recent_blocks import drop_joined_models
 from pushsum.replication.replica_server import ReplicaServer
+from pushsum.replication.rescuer import Rescuer
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbor, Neighbors
 from pushsum.rpc.calls import Call, CallState, Request
 from pushsum.wire.messages.calls import PayloadReference
 from pushsum.wire.messages.catch_up import CatchUpReply, CatchUpRequest, Origin
 from pushsum.wire.messages.collections import Capability
+from pushsum.wire.messages.reports import Heartbeat
 from pushsum.wire.messages.shares import CallBody
 
 # The first and the longest pause before asking a busy neighbor again.
@@ -54,6 +57,7 @@ class Replica:
         self._neighbors = neighbors
         self._stripe = context.state.stripes[stripe_index]
         self._server = ReplicaServer(context, link.uplink, stripe_index)
+        self._rescuer = Rescuer(context, stripe_index)
         self._downlink = link.downlink
         self._call: Call[CallBody] | None = None
         # The neighbors that are ahead, and the replica and the neighbors' revision for which that was computed.
@@ -88,7 +92,8 @@ class Replica:
 
     @property
     def version(self) -> Version:
-        return Version(self.accounts.heights, self.progress.heads)
+        rival_ids = tuple(sorted(self._context.state.rivals.get(self._stripe.index, ())))
+        return Version(self.accounts.heights, self.progress.heads, rival_ids)
 
     @property
     def unreplicated(self) -> Version:
@@ -114,6 +119,14 @@ class Replica:
             neighbor.has_copy(index, Version(heads=each)) for each in (unreplicated.heads, self.progress.heads)
         ):
             self._context.write(StepBlockReplicated(index), False)
+
+    def check_heartbeat(self, heartbeat: Heartbeat) -> None:
+        """If `heartbeat` names another block at this replica's height, rename the account so both sides spread."""
+        if (account := self.accounts.by_id.get(heartbeat.account_id)) is None or not heartbeat.checksum:
+            return
+        if (head := account.head).height == heartbeat.height and head.checksum != heartbeat.checksum:
+            self._rename_account(head, head.account_id)
+            self._report_fork(f"account {head.account_id:x} has two blocks of height {head.height}")
 
     def decide_tentative_sums(self, account_id: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """A resumed entry stays in doubt only while some account is not absorbed, which its original may have used."""
@@ -166,6 +179,7 @@ class Replica:
                 )
             self.recency.check_goals()
         self.recency.advance()
+        self._rescuer.advance()
         if self._compared != (
             inputs := (ref(self.accounts), ref(self.progress), self._neighbors.revisions[self._stripe.index])
         ):
@@ -209,7 +223,12 @@ class Replica:
         )
 
     def _find_unreached(self, version: Version) -> Version:
-        return Version(self.accounts.find_unreached(version.heights), self.progress.find_unreached(version.heads))
+        rivals = self._context.state.rivals.get(self._stripe.index, {})
+        return Version(
+            self.accounts.find_unreached(version.heights),
+            self.progress.find_unreached(version.heads),
+            tuple(key for key in version.rival_ids if key not in rivals),
+        )
 
     def _rank_source(self, neighbor: Neighbor) -> tuple[bool, bool, int, float]:
         is_fast = neighbor.capability is not Capability.SLOW
@@ -309,7 +328,11 @@ class Replica:
                 self._save_block(block, data)
                 self._context.counters["blocks_received"] += 1
         for header in reply.accounts:
-            self._install_account(header, tuple(islice(remaining, header.payload_count)))
+            masses = tuple(islice(remaining, header.payload_count))
+            if reply.has_rivals:
+                self._context.save_record(RivalInstalled(self._stripe.index, header, masses))
+            else:
+                self._install_account(header, masses)
 
     def _install_account(self, header: AccountHeader, masses: tuple[bytes, ...]) -> None:
         head, index, previous = header.head, self._stripe.index, self.accounts.final_header.manifest
@@ -317,15 +340,18 @@ class Replica:
             return
         evidence = f"height {head.height} of account {head.account_id:x} lacks final entries"
         if (account := self.accounts.find_containing_account(header)) is not None:
-            # The lower id wins a tie. All peers with the same block choose the same one.
-            new_id = 1 + account.head.block_id % max(1, min(account.head.account_id, head.account_id) - 1)
-            self._context.save_record(AccountRenamed(index, account.head.account_id, new_id))
+            self._rename_account(account.head, head.account_id)
             self._report_fork(f"{evidence}, so this peer's side is kept")
             return
         self._context.save_record(AccountInstalled(index, header, masses))
         if (manifest := self.accounts.final_header.manifest) | previous != manifest:
             self._report_fork(evidence)
         self._context.counters["accounts_received"] += 1
+
+    def _rename_account(self, head: Head, other_id: int) -> None:
+        """Give the account an id that wins a tie with `other_id`. All peers with the same block choose the same one."""
+        new_id = 1 + head.block_id % max(1, min(head.account_id, other_id) - 1)
+        self._context.save_record(AccountRenamed(self._stripe.index, head.account_id, new_id))
 
     def _compute_origin_digest(self) -> int:
         return compute_model_digest(self._context.state.compute_origin(self._stripe.index).data)

@@ -42,6 +42,7 @@ class ReplicaServer:
         origin = origin if origin and origin.digest == body.origin_digest else None
         step_blocks, branches = self._select_progress(body, {origin.chain_id: 1} if origin else body.known.heads)
         blocks, accounts = self._select_accounts(body)
+        has_rivals = not (blocks or accounts) and bool(accounts := self._select_rival(body))
         block_size_bytes = sum(len(data) for _, data in (*step_blocks, *blocks))
         is_large = bool(branches or accounts) or block_size_bytes > self._stripe.size // 4
         if is_large and (
@@ -58,6 +59,7 @@ class ReplicaServer:
             tuple(each.build_header() for each in accounts),
             origin if step_blocks else None,
             self._find_divisors(body, [each.header for each in branches]),
+            has_rivals,
         )
         request.send_reply(reply, payloads)
         if is_large:
@@ -121,6 +123,10 @@ class ReplicaServer:
             if len(blocks) + sum(1 + len(each.tentative) for each in accounts) >= _MAX_REPLY_PAYLOAD_COUNT:
                 break
         return blocks, accounts
+
+    def _select_rival(self, body: CatchUpRequest) -> list[Account]:
+        rivals = self._context.state.rivals.get(self._stripe.index, {})
+        return [rivals[key] for key in body.missing.rival_ids if key in rivals][:1]
 
     def _is_smaller(self, account: Account, chain: list[tuple[Block, bytes]], body: CatchUpRequest) -> bool:
         """Return whether `account` is less to download than `chain`.

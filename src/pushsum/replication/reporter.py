@@ -111,6 +111,7 @@ class Reporter:
             if heartbeat is None:
                 continue
             heartbeat = replace(heartbeat, owner=context.resolve_contact(heartbeat.owner, sender_id))
+            replica.check_heartbeat(heartbeat)
             is_repetition &= not tracker.record_heartbeat(heartbeat, stripe.heartbeat_age_s, sender_id)
             heights = merge_heights(stripe.version.heights, {heartbeat.account_id: heartbeat.height})
             goal = Version(heights, stripe.version.heads)
@@ -139,7 +140,7 @@ class Reporter:
     def advance(self, profile: Profile, joins_digest: int) -> None:
         context, clock, linked = self._context, self._context.clock, self._neighbors.linked
         # Weak references, so that a stopped peer's model is freed without a garbage collection.
-        replicas = [(ref(each.accounts), ref(each.progress)) for each in self._replicas]
+        replicas = [(ref(each.accounts), ref(each.progress), each.version.rival_ids) for each in self._replicas]
         inputs = profile, linked, self._neighbors.list_partner_ids(), replicas, [each.route for each in self._trackers]
         repeat_at = min((each.repeat_at for each in self._reported.values()), default=math.inf)
         if (

@@ -19,7 +19,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from pushsum.accounts.joins import JoinId, select_members, sum_weight_units
-from pushsum.accounts.records import WitnessWaitChanged
+from pushsum.accounts.records import ForkPointsKept, WitnessWaitChanged
 from pushsum.accounts.state import WitnessWait
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
@@ -40,7 +40,12 @@ def compute_doubt_end_round(swarm_round: int) -> int:
 
 
 class Witnesses:
-    def __init__(self, context: Context, neighbors: Neighbors, replicas: Sequence[Replica]) -> None:
+    def __init__(
+        self, context: Context, neighbors: Neighbors, replicas: Sequence[Replica], *, is_confirmed: bool
+    ) -> None:
+        """The disk `is_confirmed` if an earlier engine of this process has found that."""
+        for replica in replicas if is_confirmed else ():
+            replica.unconfirmed_heights = {}
         self._context = context
         self._neighbors = neighbors
         self._replicas = replicas
@@ -122,11 +127,15 @@ class Witnesses:
 
     def _release_accounts(self, last_kept_id: int = 0) -> None:
         """Let each replica that has caught up use its accounts with an id above `last_kept_id`."""
-        for replica in self._replicas:
-            if not replica.is_catching_up:
-                heights = replica.unconfirmed_heights
-                replica.unconfirmed_heights = {key: each for key, each in heights.items() if key <= last_kept_id}
-                replica.is_release_pending = False
+        for index, replica in enumerate(self._replicas):
+            if replica.is_catching_up or not (heights := replica.unconfirmed_heights):
+                continue
+            owned_ids = replica.accounts.list_owned_ids(self._context.state.peer_id)
+            is_used = any(key in heights and key > last_kept_id for key in owned_ids)
+            if is_used and len(self._seen_ids) < len(self._known_ids):
+                self._context.write(ForkPointsKept(index), False)
+            replica.unconfirmed_heights = {key: each for key, each in heights.items() if key <= last_kept_id}
+            replica.is_release_pending = False
 
     def _advance_witnessed_round(self) -> None:
         """The swarm time jumps when a partition heals, which is before the blocks of the other side arrive."""

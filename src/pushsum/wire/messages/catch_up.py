@@ -48,3 +48,5 @@ class CatchUpReply:
     origin: Origin | None = None
     # For those of the request's `pending_steps` that a recent block of `branches` has added, the divisor of that.
     divisors: dict[Label, Divisor] = field(default_factory=dict)
+    # Whether `accounts` are rivals, which the sender does not count.
+    has_rivals: bool = False

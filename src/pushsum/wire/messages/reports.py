@@ -24,6 +24,8 @@ class Heartbeat:
     owner: Contact
     # Only with `mixing="pairs"`.
     epochs: Annotated[tuple[Epoch, ...], MaxLength(MAX_EPOCH_COUNT)] = ()
+    # `Head.checksum` at `height`. It reveals a fork whose sides have the same height.
+    checksum: Identifier = 0
 
     @property
     def version(self) -> tuple[int, float]:
