@@ -15,6 +15,8 @@ and some of its decisions still hold. Links from older entries into the docs may
 | Protocol | [Labelled shares](labelled-shares.md) | Why does an author keep its updates, and every sum have a manifest? |
 | | [Both cores compared](cores-compared.md) | What is better and what is worse than in 0.4, on real processes? |
 | | [Witnesses](witnesses.md) | When may a restarted owner use its accounts, if most peers sleep? |
+| | [Fork rescue](fork-rescue.md) | What can be saved once a restored snapshot has forked an account? |
+| | [Growth](growth.md) | What does a year of one generation cost a peer? |
 | | [Label gaps](label-gaps.md) | How do two copies of a disk keep their updates apart without a clock? |
 | | [The divisor of steps](divisor.md) | What is a block divided by, when trainers finish at different times, stop, or vanish? |
 | | [The open bugs of 0.4](open-bugs-after-labelled-shares.md) | Which test closes each, or why does it remain? |

@@ -14,3 +14,6 @@ Stop or suspend the peers, or their updates, before backing up a whole swarm.
 **Test.** `test_an_update_between_the_backups_of_all_peers_counts_whole_after_their_restore`. Its unpublished case is expected to fail.
 
 **Cost.** None.
+
+**With labelled shares.** [Fork rescue](../fork-rescue.md) does not help. The missing stripes were only on the author's overwritten disk and in blocks of overwritten disks, so two updates that differ only there leave the same backups.
+Removing the surviving stripes would need their mass, which is in one sum with other updates.

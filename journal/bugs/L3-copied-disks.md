@@ -28,3 +28,13 @@ account, which loses final updates. An update that is submitted again after a re
 
 A search with frequent snapshot restores found two more forms, in 2 of 172 seeds. If a snapshot makes the first updates of an entry final, a disk with the whole entry sends them
 again, since it has only their sum (`tests/protocol/test_label_jumps.py`). And an owner that is restored without any witness drops a final join, which magnifies that author's updates.
+
+**The forms on labelled shares.** Found by the fault search and by reviews by language models.
+
+| Form | State | Test, in `tests/protocol` |
+|---|---|---|
+| A fork loses other peers' final updates | [Rescued](../fork-rescue.md) once the restored owner has run after the heal. They are missing until then. They stay lost if that disk is destroyed or has resumed accounts again, or if an entry of another peer is final on both sides. The needed sum is then on no disk. | `test_forks.py`; the expected failures of `test_rollback.py` and `test_pending_updates.py` also forbid the gap before a rescue |
+| A fork drops a final join, and magnifies that author's updates | Fixed. The join is rescued like any entry. If it cannot be, its author keeps its weight in the divisor of the updates, unless it is a migrated or copied directory. | `test_forks.py` |
+| An entry is final on both sides, in unrelated accounts | Open, and not attempted. Subtracting it needs its mass, so each restarted author would keep a copy of all its resumed entries after they are final, for as long as a partition can last. | `test_copied_disks.py` |
+| A snapshot publishes the first updates of a longer entry | Not fixable on a bounded disk. Any prefix may be the snapshot's, so the other disk would need each update by itself. | `test_label_jumps.py` |
+| An update is submitted again after a restore | Not fixable without the ids of all updates in the manifests, which at 8 bytes each are 1.4 GB a day. Even then, the copy may be offline when it must return the receipt, and may add the update to an entry with others. | `test_copied_disks.py` |

@@ -1,6 +1,6 @@
 """The account model with unnoticed restores, and a rule that rescues what only the losing side of a fork has.
 
-The product does not have this rule; see journal/fork-rescue.md. At each start, a disk keeps *fork points*: the final
+journal/fork-rescue.md compares it with the product's rule. At each start, a disk keeps *fork points*: the final
 sums of its accounts, and its pending entries. Accounts that overlap are never both counted. The smaller one stays as a
 *rival*, which is replicated until some disk has fork points that add up to the overlap. It adds both, less those.
 

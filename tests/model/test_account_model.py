@@ -3,6 +3,9 @@
 import pytest
 
 from tests.model.account_model import Mutant, find_violation
+from tests.model.fork_model import find_outcome
+
+FORKING_SEEDS = (53, 81, 138)
 
 
 @pytest.mark.parametrize("first_seed", [0, 100])
@@ -29,3 +32,8 @@ def test_no_entry_is_lost_or_counted_twice(first_seed):
 def test_mutant_fails_on_a_seed_that_the_rules_pass(mutant, seed, expected_prefix):
     assert find_violation(seed) is None
     assert (find_violation(seed, mutant) or "").startswith(expected_prefix)
+
+
+def test_fork_points_rescue_entries_and_none_counts_twice():
+    outcomes = [(find_outcome(seed, 0), find_outcome(seed, 1)) for seed in FORKING_SEEDS]
+    assert outcomes == [("lost", "intact")] * len(FORKING_SEEDS)
