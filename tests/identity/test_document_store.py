@@ -93,6 +93,7 @@ def test_saved_document_that_cannot_be_verified_is_not_ignored(credentials, send
     DocumentStore(credentials, tmp_path).install_received(kind, sender.newest[kind].data)
     with monkeypatch.context() as patch, pytest.raises(StorageError, match="No space left"):
         patch.setattr(os, "open", raise_disk_full)
+        patch.setattr(os, "pipe", raise_disk_full)
         DocumentStore(credentials, tmp_path)
 
 
