@@ -65,7 +65,7 @@ still exist. Paths are under `tests/`.
 | [H8](bugs/H8-idle-dials.md) | Join records grow without bound | Open | The join of a peer that has left is never removed. |
 | [H19](bugs/H19-step-wait-takes-13-rounds.md) | A step waits for members that have stopped | Partly closed | `protocol/test_exposure.py::test_idle_time_before_a_run_does_not_delay_its_last_step`. A step that needs a full batch, as on a budget, still waits until enough trainers return. |
 | [H24](bugs/H24-leave-exceeds-reserve.md) | `leave` does not fit a budget's reserve | Closed | `peer/test_budget.py::test_the_reserve_pays_for_a_leave_with_a_large_model`. It covers 10, 12 and 18 bytes a parameter, but not the minimum of 8. |
-| [H33](bugs/H33-large-schema.md) | `publish` refuses tensor names that do not compress to 16 MiB | Open | A frame allows no more. |
+| [H33](bugs/H33-large-schema.md) | `publish` refuses tensor names that do not compress to 16 MiB | Fixed later | The signed schema is UTF-8. |
 | [H61](bugs/H61-suspend-resends-shares-of-departed-peers.md) | Uninstalls slow every `suspend` | Closed | `protocol/test_absent_peers.py::test_the_bytes_of_a_suspend_do_not_grow_with_recent_uninstalls`. |
 | [H62](bugs/H62-update-withheld-with-step.md) | An update is withheld with a heavy step | Closed | `protocol/test_lone_trainer.py::test_an_update_is_published_with_a_step_while_most_peers_are_offline`. |
 | [H63](bugs/H63-adoption-waits-for-departure.md) | A new peer waits for the departure timeout | Closed | `protocol/test_newest_estimate.py::test_a_new_peer_adopts_before_the_departure_timeout_of_the_only_other_phone`. |

@@ -29,7 +29,8 @@ MEMBER_NAMES = {
         DocumentDelivery PieceInventory PieceCall EstimateRequest EstimateReply AuditRequest AuditReply
         ExportRequest ExportReply NeighborReport Renewal JoinList OfferList CallRequest CallReply CallPoll CallStatus
         CallRelease CallReleaseReply ChunkRequest ChunkReply MetricsNotice MetricsRequest MetricsReply NoticeList
-        NoticeDigest NoticeRequest UpgradeHandover UpgradeHandoverReply ReferralRequest Referrals""",
+        NoticeDigest NoticeRequest UpgradeHandover UpgradeHandoverReply ReferralRequest Referrals
+        BudgetNotice BudgetQuery""",
     ShareRecord: """
         ReplicaChanged JoinSaved ReceiptIssued CheckpointSaved SavedContacts SavedClock DirectoryIdentity
         CopyDetected SwarmLeft StepPending StepSettled DownloadStarted PieceSaved DownloadFinished UpgradeChanged

@@ -9,7 +9,8 @@ headers escaped non-ASCII names.
 
 **Fix.** A generation and a requested export may decode to the largest schema. Safetensors headers are UTF-8, with up to
 24 MiB. A signed generation may have almost 16 MiB instead of 1 MiB, for names that do not compress. A frame allows no more,
-so 10,000 names of 512 random non-ASCII characters are still refused; with 380 they spread to a new peer.
+and 10,000 names of 512 random non-ASCII characters exceeded that as JSON escapes. The signed schema is now UTF-8, which earlier releases decode too.
+The worst case is then about 22 bits a character, or 14 MB.
 
 **Test.** `tests/peer/test_large_schema.py` and `test_generation_limits.py`.
 

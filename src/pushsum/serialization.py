@@ -44,7 +44,6 @@ _ARRAY_DTYPES = ("<f4", "<f8", "<u8")
 _ALIGNMENT = 8
 # An empty buffer takes 2 bytes of the header, but 200 of memory.
 _HEADER_BYTES_PER_BUFFER = 64
-_JSON_ENCODER = json.JSONEncoder(separators=(",", ":"), check_circular=False, allow_nan=False)
 # Long headers list peers, and shrink to a third. A shorter one would gain too little for the time.
 _MIN_COMPRESSED_SIZE_BYTES = 640
 # zlib's level, method, window bits and memory level. Its defaults clear 256 kB for each header.
@@ -63,12 +62,21 @@ class Serializer(Generic[T]):
     """Encodes and decodes values of one annotated type."""
 
     def __init__(
-        self, annotation: Any, max_header_size_bytes: int | None = None, *, unknown_member: T | None = None
+        self,
+        annotation: Any,
+        max_header_size_bytes: int | None = None,
+        *,
+        unknown_member: T | None = None,
+        escapes_unicode: bool = True,
     ) -> None:
         """Set `max_header_size_bytes` for remote data. Decoding takes up to about 40 times that much memory.
 
         If `unknown_member` is set, a tag after the last one of the union `annotation` decodes as that value.
+        Without `escapes_unicode`, the header is shorter, but strings must have no surrogates. Both decode alike.
         """
+        self._json_encoder = json.JSONEncoder(
+            separators=(",", ":"), check_circular=False, allow_nan=False, ensure_ascii=escapes_unicode
+        )
         self._is_remote = max_header_size_bytes is not None
         self._max_header_size_bytes = max_header_size_bytes or 2**32
         self._encode, self._decode = _compile(annotation, self._is_remote)
@@ -80,7 +88,7 @@ class Serializer(Generic[T]):
         indexed_buffers: _Buffers = {}
         tree = self._encode(value, indexed_buffers)
         buffers = [buffer for _, buffer in indexed_buffers.values()]
-        header = _JSON_ENCODER.encode([tree, [len(buffer) for buffer in buffers]]).encode()
+        header = self._json_encoder.encode([tree, [len(buffer) for buffer in buffers]]).encode()
         if self._is_remote and len(header) >= _MIN_COMPRESSED_SIZE_BYTES:
             compressor = zlib.compressobj(*_COMPRESSION_PARAMETERS)
             header = compressor.compress(header) + compressor.flush()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import resource
 import shutil
 import subprocess
 import sys
@@ -13,6 +14,7 @@ import safetensors.numpy
 import pushsum
 from pushsum.cluster import Cluster
 from pushsum.cluster.namespaces import enter_namespaces
+from pushsum.peer.remote import fetch_devices
 from pushsum.testing.nat_lab.lab import NatLab
 from tests.peer.support import wait_until
 
@@ -31,7 +33,7 @@ def start_seed(start_command, swarm, tmp_path):
 @pytest.fixture
 def open_phone(swarm, tmp_path):
     def open_peer(name, address, value, **options):
-        options |= {"credentials": swarm.enroll_device(name), "listen": None, "seeds": [address]}
+        options = {"credentials": swarm.enroll_device(name), "listen": None, "seeds": [address]} | options
         return stack.enter_context(pushsum.Peer(tmp_path / name, model={"w": np.full(50_000, value)}, **options))
 
     with contextlib.ExitStack() as stack:
@@ -127,3 +129,39 @@ def test_phones_behind_real_nat_need_only_a_seed_and_outlive_it(require_lab, swa
         process.kill()
         cluster.get_client(1).submit_update({"w": np.full(8, 4.0)}, update_id="after")
         wait_for_value(range(1, 4), 3.5)
+
+
+def test_a_seed_with_a_full_disk_applies_a_revocation_and_keeps_its_connections(
+    start_seed, open_phone, swarm, run_command
+):
+    process, address = start_seed()
+    stolen_path = swarm.enroll_device("stolen")
+    resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (0, 0))
+    run_command("revoke", swarm.directory, "stolen")
+    first, _ = open_phone("first", address, 0.0), open_phone("second", address, 4.0)
+    wait_until(lambda: np.allclose(first.get_estimate().tensors["w"], 2, rtol=1e-3))
+    assert "revoked" in run_command("audit", "--credentials", stolen_path, "--seed", address, exit_code=1)["message"]
+
+
+def test_queries_spend_a_budget_only_if_no_peer_without_one_answers(start_seed, open_phone, credentials_path):
+    def read_swarm(seeds):
+        options = {"credentials": credentials_path, "seeds": seeds}
+        assert len(fetch_devices(**options)) == 4
+        pushsum.fetch_fleet_metrics(**options)
+        return pushsum.fetch_estimate(**options).tensors["w"]
+
+    def count_phone_bytes():
+        return sum(each.get_status().counters["bytes_sent"] for each in phones)
+
+    address, values = start_seed()[1], np.random.default_rng(0).standard_normal(50_000)
+    host = open_phone("host", address, values, listen="127.0.0.1:0")
+    budget = pushsum.Budget(duration_s=3600, network_bytes=1e9, is_paced=False)
+    phones = [open_phone(f"phone{i}", address, 0.0, adopt=True, budget=budget, listen="127.0.0.1:0") for i in range(3)]
+    wait_until(lambda: all(each.get_status().member_count == 4 for each in (host, *phones)))
+    wait_until(lambda: all(each.get_status().is_current for each in (host, *phones)))
+    for seeds in 4 * [[address], [phones[0].address, host.address]]:
+        initial_bytes = count_phone_bytes()
+        np.testing.assert_allclose(read_swarm(seeds), values, atol=1e-2)
+        assert count_phone_bytes() - initial_bytes < values.nbytes / 2
+    host.close()
+    np.testing.assert_allclose(read_swarm([address]), values, atol=1e-2)

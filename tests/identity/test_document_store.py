@@ -122,3 +122,24 @@ def test_fuzzed_data_never_installs_another_document(credentials, sender, kind, 
         assert store.newest == sender.newest
 
     fuzz_parser(parse, [sender.newest[kind].data], CredentialsError)
+
+
+def test_documents_are_verified_on_a_full_disk(credentials, sender, kind, swarm_factory, tmp_path, monkeypatch):
+    other_swarm = swarm_factory()
+    forged = create_sender(other_swarm, load_credentials(other_swarm.enroll_device()), kind).newest[kind]
+    store = DocumentStore(credentials, tmp_path)
+    monkeypatch.setattr(os, "open", raise_disk_full)
+    with pytest.raises(CredentialsError, match="is not signed by the authority"):
+        store.install_received(kind, forged.data)
+    with pytest.raises(StorageError, match="not yet saved"):
+        store.install_received(kind, sender.newest[kind].data)
+    assert store.newest == sender.newest
+
+
+def test_a_document_above_the_buffer_of_a_pipe_is_verified_on_a_full_disk(swarm, credentials, monkeypatch):
+    sign_generation(swarm.directory, {np.random.default_rng(i).bytes(200).hex(): np.ones(1) for i in range(1000)})
+    document, store = read_document(swarm, DocumentKind.GENERATION), DocumentStore(credentials)
+    assert len(document.data) > 2**17
+    monkeypatch.setattr(os, "open", raise_disk_full)
+    store.install_received(document.kind, document.data)
+    assert store.get_number(document.kind) == 1

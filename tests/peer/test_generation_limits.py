@@ -4,9 +4,8 @@ import random
 import string
 
 import numpy as np
-import pytest
 
-from pushsum import CredentialsError, fetch_estimate, sign_generation
+from pushsum import fetch_estimate, sign_generation
 from pushsum.tensors.schema import MAX_NAME_LENGTH, MAX_TENSOR_COUNT
 
 
@@ -20,7 +19,6 @@ def test_a_schema_with_incompressible_names_is_published(swarm, open_peer):
     assert open_peer("seed", model=model).get_estimate().generation == 1
 
 
-@pytest.mark.xfail(reason="H33", strict=True, raises=CredentialsError)
 def test_the_largest_schema_with_incompressible_names_is_signed(swarm):
     rng, characters = random.Random(0), list(filter(str.isprintable, map(chr, range(0x100, 0x32000))))
     names = ("".join(rng.choices(characters, k=MAX_NAME_LENGTH)) for _ in range(MAX_TENSOR_COUNT))

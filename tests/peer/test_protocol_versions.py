@@ -1,17 +1,21 @@
 """Real peers beside a process that emulates a later release."""
 
 import contextlib
+import json
 import subprocess
 import sys
 import typing
 
 import pytest
+from click.testing import CliRunner
 
-from pushsum import PeerTimeoutError, describe_health
+from pushsum import Client, PeerTimeoutError, describe_health
+from pushsum.cli.main import main
 from pushsum.cluster.ports import PortAllocator
+from pushsum.tensors.safetensors_io import write_safetensors
 from pushsum.wire.messages import DocumentDelivery, DocumentInventory, Message
 from pushsum.wire.versions import PROTOCOL_VERSION, get_inventory_tag
-from tests.peer.support import wait_for_average, wait_until
+from tests.peer.support import create_model, wait_for_average, wait_until
 from tests.peer.test_revocation import revoke_device, wait_for_list
 
 NEXT_VERSION_PATCH = """
@@ -152,3 +156,25 @@ def test_adoption_through_incompatible_seeds_names_both_versions(open_peer, run_
     expected_message = f"protocol version {PROTOCOL_VERSION + 1}, this peer uses {PROTOCOL_VERSION}"
     with run_patched_peer(NEXT_VERSION_PATCH) as address, pytest.raises(PeerTimeoutError, match=expected_message):
         open_peer(seeds=[address], adopt=True, join_timeout_s=3)
+
+
+def test_publishing_on_each_side_of_a_split_signs_one_generation(swarm, run_patched_peer, tmp_path):
+    def publish_model(*options):
+        result = CliRunner().invoke(
+            main, ["publish", str(swarm.directory), str(tmp_path / "model"), "--json", *options]
+        )
+        return json.loads(result.stdout)["number"]
+
+    write_safetensors(tmp_path / "model", create_model(5.0))
+    command = [sys.executable, "-m", "pushsum", "peer", tmp_path / "peer", "--dial-only", "--json"]
+    command += ["--credentials", swarm.enroll_device(), "--model", tmp_path / "model", "--seed"]
+    with contextlib.ExitStack() as stack:
+        address = stack.enter_context(run_patched_peer(NEXT_VERSION_PATCH))
+        process = stack.enter_context(subprocess.Popen([*command, address], stdout=subprocess.PIPE))
+        stack.callback(process.terminate)
+        process.stdout.readline()
+        peer = Client(tmp_path / "peer.sock")
+        wait_until(lambda: peer.get_status().incompatible_version)
+        assert publish_model(f"--output={tmp_path / 'other-side.generation'}") == 1
+        assert publish_model(f"--socket={tmp_path / 'peer.sock'}") == peer.get_status().generation == 1
+        assert publish_model(f"--socket={tmp_path / 'peer.sock'}") == peer.get_status().generation == 2

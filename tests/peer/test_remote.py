@@ -17,6 +17,7 @@ from pushsum import (
 )
 from pushsum.identity.credentials import load_credentials
 from pushsum.network.audit_client import audit_swarm
+from pushsum.peer.remote import fetch_devices
 from tests.peer.support import create_model, is_near, wait_for_average
 
 
@@ -75,3 +76,10 @@ def test_bad_seeds_and_foreign_credentials_are_refused(fetch_result, open_peer, 
             fetch_result(credentials=credentials_path, seeds=seeds)
     with pytest.raises(PeerUnavailableError, match="certificate"):
         fetch_result(credentials=swarm_factory().enroll_device(), seeds=[peer.address])
+
+
+def test_a_peer_that_is_not_current_lists_no_devices(open_peer, credentials_path, unreachable_seeds):
+    peer = open_peer(seeds=unreachable_seeds)
+    with pytest.raises(PeerTimeoutError, match="it is not current"):
+        fetch_devices(credentials=credentials_path, seeds=[peer.address], timeout_s=0.2)
+    assert len(fetch_devices(credentials=credentials_path, seeds=[peer.address, open_peer().address])) == 1

@@ -12,7 +12,7 @@ from pushsum.testing.simulator.documents import sign_document
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover
 from pushsum.wire.messages import PieceCall
 from pushsum.wire.messages.calls import CallReply, InlinePayload
-from tests.protocol.faults import begin_unconfirmed_leave, record_messages, wait_for_phase
+from tests.protocol.faults import begin_unconfirmed_leave, drop_messages, record_messages, wait_for_phase
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -199,3 +199,37 @@ def test_peer_that_is_downloading_is_not_current_and_refuses_updates():
     assert not node.core.get_estimate(node.now).is_current
     with pytest.raises(StaleUpdateError, match="generation 0 has been replaced"):
         node.core.submit_update(np.ones(swarm.schema.size), "late", node.now)
+
+
+def test_peers_without_a_switched_partner_refuse_updates_until_the_only_holder_is_lost():
+    names = [f"peer{index}" for index in range(20)]
+    swarm = create_swarm(names)
+    swarm.run_rounds(10)
+    drop_messages(swarm, PieceCall)
+    publish_model(swarm, names[-1])
+    others = [swarm.devices[name] for name in names[:-1]]
+    wait_until(swarm, lambda: all(each.state.download for each in others))
+    swarm.run_rounds(1)
+    assert any(get_node(swarm, name).models.partner_generation_number == 0 for name in names[:-1])
+    for _ in range(15):
+        assert not any(each.get_status().is_current for each in others)
+        swarm.run_rounds(1)
+    swarm.destroy_disk(names[-1])
+    wait_until(swarm, lambda: all(each.get_status().is_current for each in others), max_rounds=20)
+
+
+def test_pieces_come_from_peers_with_a_budget_only_if_the_others_do_not_deliver():
+    def count_phone_bytes():
+        return sum(swarm.devices[name].get_status().counters.get("generation_bytes_sent", 0) for name in phone_names)
+
+    swarm, phone_names = create_swarm(["host"], stripe_count=8), [f"phone{index}" for index in range(6)]
+    for name in phone_names:
+        add_peer(swarm, name, has_budget=True)
+    assert_converges_to(swarm, 1.0)
+    publish_model(swarm, "host")
+    wait_for_generation(swarm, phone_names)
+    assert count_phone_bytes() == 0
+    publish_model(swarm, "phone0")
+    swarm.network.intercept = lambda sender, _, each: None if sender == "host" and has_piece(each) else each
+    wait_for_generation(swarm, phone_names, 2)
+    assert count_phone_bytes() > 0

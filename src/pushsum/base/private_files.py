@@ -7,6 +7,7 @@ import contextlib
 import errno
 import fcntl
 import os
+import threading
 import zlib
 from collections.abc import Iterable, Iterator
 from pathlib import Path
@@ -63,6 +64,24 @@ def create_temporary_copy(data: bytes, directory: Path) -> Iterator[Path]:
         file.write(data)
         file.flush()
         yield Path(file.name)
+
+
+@contextlib.contextmanager
+def create_piped_copy(data: bytes) -> Iterator[Path]:
+    """Yield a path from which `data` can be read once, in order. Unlike a temporary file, it needs no disk space."""
+
+    def write_data() -> None:
+        with contextlib.suppress(BrokenPipeError), open(write_descriptor, "wb") as pipe:
+            pipe.write(data)
+
+    read_descriptor, write_descriptor = os.pipe()
+    # `data` may exceed the pipe's buffer.
+    (writer := threading.Thread(target=write_data, daemon=True)).start()
+    try:
+        yield Path(f"/dev/fd/{read_descriptor}")
+    finally:
+        os.close(read_descriptor)
+        writer.join()
 
 
 def create_private_directory(path: Path) -> None:

@@ -37,12 +37,12 @@ _COLUMN_NAMES = [field.name for field in fields(DeviceRow)]
 @seeds_option
 @click.option("--sort", "sort_column", type=click.Choice(_COLUMN_NAMES), default="name", help="The column to sort by.")
 @click.option("--reverse", is_flag=True, help="Sort in descending order.")
-@click.option("--timeout-s", default=DEFAULT_TIMEOUT_S, help="How long to wait until a dedicated seed has a peer.")
+@click.option("--timeout-s", default=DEFAULT_TIMEOUT_S, help="How long to wait for a current peer.")
 @json_option
 def command(
     credentials_path: Path | None, seeds: tuple[str, ...], sort_column: str, reverse: bool, timeout_s: float
 ) -> None:
-    """List every device that has joined, online or not, as the first --seed that answers knows it.
+    """List every device that has joined, online or not, as the first --seed that is current knows it.
 
     The state is member, trainer (it has saved a step), left or revoked. last_active is the start of the device's last
     run with a published update or step.

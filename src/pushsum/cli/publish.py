@@ -76,8 +76,12 @@ def command(
     omitted_names = sorted(checkpoint.keys() - names.values())
     _check_omitted_tensors(model_path, {name: checkpoint[name] for name in omitted_names}, omit_patterns)
     content, pieces = encode_model(model)
+    split_number = _read_generation_if_split(socket_path)
     with open_authority(swarm_directory) as authority:
-        document = authority.sign_generation(content, number)
+        # A second number would reset the side with the first one again, as soon as one peer changes sides.
+        last_number = authority.find_generation_number(content)
+        is_repeated = number is None and split_number is not None and (last_number or 0) > split_number
+        document = authority.sign_generation(content, last_number if is_repeated else number)
     data = encode_generation_file(document, pieces)
     if output_path := output_path or (None if socket_path else Path(f"{document.number}.generation")):
         write_private_file(output_path, [data])
@@ -90,6 +94,12 @@ def command(
     )
     source_names = {name: source for name, source in names.items() if name != source}
     lines = [f"Signed {model_path} as generation {document.number}{f' in {output_path}' * bool(output_path)}."]
+    if is_repeated:
+        lines.append(
+            "The fleet is split, and this side lacked that generation of the same model, so no new one is signed."
+        )
+    elif split_number is not None:
+        lines.append("The fleet is split, so repeat this release's command with a --socket of the other side.")
     if source_names:
         lines.append(f"Renamed {format_names(f'{source} -> {name}' for name, source in source_names.items())}.")
     if omitted_names:
@@ -103,6 +113,12 @@ def command(
     print_result(
         result | {"source_names": source_names, "omitted_names": omitted_names}, "\n".join([*lines, next_step])
     )
+
+
+def _read_generation_if_split(socket_path: Path | None) -> int | None:
+    """Return the generation of the peer at `socket_path`, if that has recently met another protocol version."""
+    status = Client(socket_path).get_status() if socket_path else None
+    return status.generation if status and status.incompatible_version is not None else None
 
 
 def _check_omitted_tensors(model_path: Path, omitted: Tensors, omit_patterns: tuple[str, ...]) -> None:

@@ -17,8 +17,9 @@ from pushsum.tensors.stripes import choose_stripe_count, split_stripes
 
 MAX_GENERATION_FILE_SIZE_BYTES = 8 * MAX_PARAMETER_COUNT + 2 * DocumentKind.GENERATION.max_size_bytes
 _FILE_MAGIC = b"pushsumG"
+# With escapes, the longest tensor names could exceed the size limit of a document.
 _CONTENT_SERIALIZER: Serializer[tuple[TensorSchema, tuple[str, ...]]] = Serializer(
-    tuple[TensorSchema, tuple[str, ...]], MAX_SCHEMA_SIZE_BYTES
+    tuple[TensorSchema, tuple[str, ...]], MAX_SCHEMA_SIZE_BYTES, escapes_unicode=False
 )
 _FILE_SERIALIZER: Serializer[tuple[Buffer, tuple[Buffer, ...]]] = Serializer(
     tuple[Buffer, tuple[Buffer, ...]], MAX_DOCUMENT_SIZE_BYTES

@@ -64,7 +64,7 @@ class JoinReport:
     has_upgraded: bool = False
     # A dedicated seed reports only its `contacts`, and is no part of the audit.
     is_seed: bool = False
-    # Empty unless the request has `should_list_devices`.
+    # Empty unless the request has `should_list_devices`, and the peer is current.
     devices: tuple[DeviceReport, ...] = ()
     # The joins that have not left.
     member_count: int = 0

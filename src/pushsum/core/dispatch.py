@@ -35,6 +35,8 @@ _BACKGROUND_TYPES = (
 _CLIENT_TYPES = (
     messages.AuditRequest,
     messages.AuditReply,
+    messages.BudgetNotice,
+    messages.BudgetQuery,
     messages.ExportRequest,
     MetricsRequest,
     messages.Progress,
@@ -134,5 +136,6 @@ class Dispatcher:
     def _encode_report(self, request: messages.AuditRequest) -> list[Buffer]:
         report = omit_known_joins(build_running_report(self._node), request.known_digests)
         if request.should_list_devices:
-            report = replace(report, joins={}, devices=list_devices(self._node))
+            # A peer that is not current may lack joins and publishes.
+            report = replace(report, joins={}, devices=list_devices(self._node) if self._node.is_current else ())
         return JOIN_REPORT_SERIALIZER.encode(report)

@@ -14,13 +14,14 @@ These calls have their own `Calls`, because the engine's reach only peers of one
 
 import math
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer
 from pushsum.base.contacts import Contact
+from pushsum.base.limits import BoundedDict
 from pushsum.codec.generations import Generation
 from pushsum.codec.vectors import decode_vector
 from pushsum.core.state import Download, DownloadStarted, PieceSaved
@@ -43,6 +44,9 @@ _MIN_PIECE_LIMIT_BYTES = 32 << 20
 # No peer has this id, so no call is local.
 _NO_PEER_ID = -1
 _MAX_RECONNECT_COUNT = 8
+_MAX_HOLDER_COUNT = 4
+# A report of a peer with the whole model ages by up to a round at each hop. After this long, that peer may be lost.
+_HOLDER_LIFETIME_ROUNDS = 12
 
 
 @dataclass(slots=True)
@@ -50,6 +54,8 @@ class _Partner:
     inventory: PieceInventory | None = None
     sent_inventory: PieceInventory | None = None
     retry_at: float = -math.inf
+    # Whether this round's inventories have told it of a peer with the whole model.
+    knows_holder: bool = False
 
 
 class ModelExchange(OverlayComponent):
@@ -67,6 +73,10 @@ class ModelExchange(OverlayComponent):
         self._former_partners: list[Contact] = []
         self._calls = self._create_calls()
         self._inventory_at = self._active_at = self._clock.now
+        # The start of the download, or the arrival of its last piece from a peer without a budget.
+        self._unbudgeted_piece_at = self._clock.now
+        # By generation number, when any peer was last connected to one that is in that generation.
+        self._holder_seen_at = BoundedDict[int, float](_MAX_HOLDER_COUNT)
 
     @property
     def partner_generation_number(self) -> int:
@@ -75,11 +85,9 @@ class ModelExchange(OverlayComponent):
 
     @property
     def is_outdated(self) -> bool:
-        """Whether a switch is imminent: a generation is signed, and a partner has all of its model."""
+        """Whether a switch is imminent: a generation is signed, and a running peer has all of its model."""
         download = self._writer.state.download
-        return download is not None and any(
-            each.generation_number == download.generation.number for each in self._connections
-        )
+        return download is not None and self._find_holder_age_s(download.generation.number) is not None
 
     @property
     def progressed_at(self) -> float:
@@ -111,6 +119,8 @@ class ModelExchange(OverlayComponent):
 
     def handle_inventory(self, connection: Connection, inventory: PieceInventory) -> None:
         self._partners[connection].inventory = inventory
+        if inventory.holder_age_s is not None:
+            self._record_holder(inventory.generation_number, inventory.holder_age_s)
 
     def handle_call(self, connection: Connection, call: PieceCall) -> None:
         self._calls.handle_message(connection, call.message)
@@ -132,9 +142,19 @@ class ModelExchange(OverlayComponent):
     def start_round(self) -> None:
         """Forget closed connections, and repeat the inventory in case it was lost."""
         for connection, partner in list(self._partners.items()):
-            partner.sent_inventory = None
+            partner.sent_inventory, partner.knows_holder = None, False
             if self._connections.get(connection.connection_id) is None:
                 del self._partners[connection]
+
+    def _record_holder(self, number: int, age_s: float) -> None:
+        self._holder_seen_at.put(number, max(self._clock.now - age_s, self._holder_seen_at.get(number, -math.inf)))
+
+    def _find_holder_age_s(self, number: int) -> float | None:
+        """Return the time since any peer was connected to one in generation `number`, or None if that is too long."""
+        if any(each.generation_number == number for each in self._connections):
+            return 0.0
+        age_s = self._clock.now - self._holder_seen_at.get(number, -math.inf)
+        return age_s if age_s < _HOLDER_LIFETIME_ROUNDS * self._clock.period_s else None
 
     def _create_calls(self) -> Calls[PieceBody]:
         state = self._writer.state
@@ -159,7 +179,7 @@ class ModelExchange(OverlayComponent):
         self._writer.write_record(DownloadStarted(generation))
         self._writer.delete_unused_blobs()
         self._downloads, self._uploads, self._calls = {}, [], self._create_calls()
-        self._active_at = self._clock.now
+        self._active_at = self._unbudgeted_piece_at = self._clock.now
         self._clock.schedule(self._clock.now)
 
     def _advance_download(self, download: Download) -> None:
@@ -171,9 +191,11 @@ class ModelExchange(OverlayComponent):
             self._start_download(available)
             return
         self._request_pieces(download)
-        if download.piece_mask and clock.is_due(self._inventory_at):
+        if (holder_age_s := self._find_holder_age_s(number)) is not None:
+            self._record_holder(number, holder_age_s)
+        if (download.piece_mask or holder_age_s is not None) and clock.is_due(self._inventory_at):
             self._inventory_at = clock.now + clock.poll_s
-            self._send_inventories(download)
+            self._send_inventories(download, holder_age_s)
         if is_stalled:
             self._active_at = clock.now
             self._membership.sample(1, may_retry=False)
@@ -204,6 +226,8 @@ class ModelExchange(OverlayComponent):
             connection = self._connections.get_by_contact(call.contact)
             if len(call.payloads) == 1 and generation.is_valid_piece(index, call.payloads[0]):
                 self._save_piece(download, index, call.payloads[0])
+                if connection is not None and not connection.has_budget:
+                    self._unbudgeted_piece_at = self._clock.now
             elif connection is not None and call.reply is not None:
                 error = ProtocolError(f"piece {index} of generation {generation.number} fails its hash")
                 self._connections.refuse(connection, error)
@@ -216,6 +240,10 @@ class ModelExchange(OverlayComponent):
         holders = [each for each, mask in masks.items() if mask]
         # A tunnel costs its relay as many bytes as the holder, and relays are few.
         holders = [each for each in holders if not each.is_relayed] or holders
+        unbudgeted = [each for each in holders if not each.has_budget]
+        wait_s = tuning.UNBUDGETED_SOURCE_WAIT_ROUNDS * self._clock.period_s
+        if 0 < len(unbudgeted) < len(holders) and not self._clock.is_due(self._unbudgeted_piece_at + wait_s):
+            holders = unbudgeted
         self._rng.shuffle(holders)
         busy_ids = {call.contact.peer_id for call in self._downloads.values()}
         for connection in holders:
@@ -240,14 +268,18 @@ class ModelExchange(OverlayComponent):
         is_same_generation = inventory is not None and inventory.generation_number == generation.number
         return all_pieces & inventory.piece_mask if inventory and is_same_generation else 0
 
-    def _send_inventories(self, download: Download) -> None:
+    def _send_inventories(self, download: Download, holder_age_s: float | None) -> None:
         inventory = PieceInventory(download.generation.number, download.piece_mask)
         for connection in self._connections:
             partner = self._partners[connection]
             lacks_piece = download.piece_mask & ~self._get_piece_mask(connection, download.generation)
-            if lacks_piece and partner.sent_inventory != inventory:
-                partner.sent_inventory = inventory
-                self._connections.send(connection, inventory)
+            is_behind = connection.generation_number < inventory.generation_number
+            lacks_holder = holder_age_s is not None and is_behind and not partner.knows_holder
+            if lacks_holder or (lacks_piece and partner.sent_inventory != inventory):
+                partner.sent_inventory, partner.knows_holder = inventory, partner.knows_holder or lacks_holder
+                # An age omits its time in transit, so it is sent only once a round, or echoes would keep it recent.
+                age_s = holder_age_s if lacks_holder else None
+                self._connections.send(connection, replace(inventory, holder_age_s=age_s))
 
     def _save_piece(self, download: Download, index: int, data: Buffer) -> None:
         if not download.has_piece(index):

@@ -303,6 +303,11 @@ class Authority:
         """Return a new generation, also for the model of the previous one, which rolls back to it again."""
         return self._issue_document(DocumentKind.GENERATION, number, content)
 
+    def find_generation_number(self, content: bytes) -> int | None:
+        """Return the number of the last generation if it has `content`."""
+        previous = self._find_document(DocumentKind.GENERATION)
+        return previous.number if previous and previous.content == content else None
+
     def _has_devices(self) -> bool:
         return any((self._directory / _DEVICES_DIRECTORY_NAME).iterdir())
 

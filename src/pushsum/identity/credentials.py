@@ -21,7 +21,7 @@ from typing import Any
 
 from pushsum.base.device_limits import NO_LIMITS, DeviceLimits
 from pushsum.base.documents import DocumentKind, SignedDocument, parse_document
-from pushsum.base.private_files import create_temporary_copy, read_small_file
+from pushsum.base.private_files import create_piped_copy, create_temporary_copy, read_small_file
 from pushsum.base.toml_files import MAX_FILE_SIZE_BYTES, check_keys, format_settings, parse_settings, parse_toml
 from pushsum.errors import CredentialsError, InvalidInputError
 from pushsum.fleet.signed_settings import decode_settings
@@ -97,14 +97,13 @@ class Credentials:
     def verify_document(self, document: SignedDocument, scratch_directory: Path | None = None) -> None:
         """Raise `CredentialsError` unless this swarm's authority signed `document`.
 
-        OpenSSL accepts a CRL only as a PEM file. `OSError` means that none could be written in `scratch_directory`.
+        OpenSSL accepts a CRL only as a PEM file. `OSError` means that neither `scratch_directory` nor a pipe worked.
         """
         verifier = _create_context(ssl.PROTOCOL_TLS_CLIENT, self.authority_certificate)
         verifier.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
         pem_data = format_pem("X509 CRL", document.data).encode()
         try:
-            with create_temporary_copy(pem_data, scratch_directory or _find_scratch_directory(self.path)) as pem_path:
-                verifier.load_verify_locations(pem_path)
+            _load_revocation_list(verifier, pem_data, scratch_directory or _find_scratch_directory(self.path))
             _run_handshake(verifier, self.server_context)
         except ssl.SSLError as error:
             # OpenSSL looks the certificate up only after it has accepted the list's signature.
@@ -271,6 +270,23 @@ def _open_pem_file(path: Path, data: bytes, pem_blocks: list[str]) -> contextlib
     if all(block in data.replace(b"\r\n", b"\n") for block in encoded_blocks):
         return contextlib.nullcontext(path)
     return create_temporary_copy(b"".join(encoded_blocks), _find_scratch_directory(path))
+
+
+def _load_revocation_list(context: ssl.SSLContext, pem_data: bytes, scratch_directory: Path) -> None:
+    """A full disk must not keep a revocation from applying. The pipe comes second, since a sandbox may lack /dev/fd."""
+    try:
+        with create_temporary_copy(pem_data, scratch_directory) as pem_path:
+            context.load_verify_locations(pem_path)
+    except ssl.SSLError:
+        raise
+    except OSError as file_error:
+        try:
+            with create_piped_copy(pem_data) as pem_path:
+                context.load_verify_locations(pem_path)
+        except ssl.SSLError:
+            raise
+        except OSError:
+            raise file_error from None
 
 
 def _find_scratch_directory(credentials_path: Path) -> Path:

@@ -1,13 +1,18 @@
 """Transfers the peers' parts of an audit, and audits stopped peers."""
 
+import re
 from collections.abc import Sequence
 from dataclasses import replace
 
 from pushsum.base.arrays import Buffer
 from pushsum.core.audit import JOIN_REPORT_SERIALIZER, JoinReport, compute_running_audit
 from pushsum.results import AuditReport
+from pushsum.serialization import DecodeError
 
 MAX_KNOWN_DIGEST_COUNT = 64
+_PEER_ID_PATTERN = re.compile("[0-9a-f]{16}")
+# Far above any weight, and any sum of such numbers is a finite float.
+_MAX_NUMBER_BITS = 512
 
 
 class KnownJoins:
@@ -30,7 +35,16 @@ def encode_report(report: JoinReport) -> list[Buffer]:
 
 
 def decode_report(data: Buffer) -> JoinReport:
-    return JOIN_REPORT_SERIALIZER.decode(data)
+    """Return the report in `data`, or raise DecodeError if it is malformed or has a value that no peer reports."""
+    report = JOIN_REPORT_SERIALIZER.decode(data)
+    for contact in report.contacts:
+        if not _PEER_ID_PATTERN.fullmatch(contact.peer_id):
+            raise DecodeError(f"a contact's peer_id must have 16 hexadecimal digits, got {contact.peer_id!r:.80}")
+    numbers = (report.joined_weight, *report.joins.values(), *report.stripe_weights)
+    for number in (*numbers, *(each.label_stop for each in report.devices)):
+        if number.bit_length() > _MAX_NUMBER_BITS:
+            raise DecodeError(f"a weight or label must have at most {_MAX_NUMBER_BITS} bits, got {number.bit_length()}")
+    return report
 
 
 def compute_audit(reports: Sequence[JoinReport]) -> AuditReport:

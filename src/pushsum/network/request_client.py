@@ -4,7 +4,7 @@ import asyncio
 import concurrent.futures
 import functools
 import itertools
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from pushsum.base import tuning
@@ -21,6 +21,8 @@ from pushsum.wire.messages import (
     EXPORT_SERIALIZER,
     MAX_SCALAR_MESSAGE_SIZE_BYTES,
     MESSAGE_SERIALIZER,
+    BudgetNotice,
+    BudgetQuery,
     DocumentDelivery,
     DocumentInventory,
     ExportRequest,
@@ -34,10 +36,20 @@ T = TypeVar("T")
 DEFAULT_REQUEST_TIMEOUT_S = 10.0
 
 
+class BudgetedPeerError(PeerStateError):
+    """The request was only for a peer without a budget, and has reached none. `addresses` may have one."""
+
+    def __init__(self, message: str, addresses: Sequence[str] = ()) -> None:
+        super().__init__(message)
+        self.addresses = addresses
+
+
 class RequestClient:
     """Opens one connection for each request. `timeout_s` limits a peer's silence, not the duration of a download."""
 
     def __init__(self, credentials: Credentials, timeout_s: float, max_reply_size_bytes: int) -> None:
+        # While set, a request that would cost a peer its budget raises BudgetedPeerError.
+        self.needs_unbudgeted_peer = False
         self._timeout_s = timeout_s
         self._documents = DocumentStore(credentials)
         self._transport = Transport(
@@ -71,6 +83,8 @@ class RequestClient:
         connection_id = next(self._connection_ids)
         events = self._events[connection_id] = asyncio.Queue()
         connect(connection_id)
+        if self.needs_unbudgeted_peer:
+            self._send_message(connection_id, BudgetQuery())
         # A client needs no other kind of document.
         numbers = map(self._documents.get_number, (DocumentKind.REVOCATION_LIST, DocumentKind.SETTINGS))
         self._send_message(connection_id, DocumentInventory(tuple(numbers)))
@@ -86,6 +100,13 @@ class RequestClient:
                         return message
                     if isinstance(message, DocumentDelivery):
                         self._install_document(message)
+                    elif isinstance(message, BudgetNotice):
+                        raise BudgetedPeerError("it has a budget")
+                    elif isinstance(message, Referrals) and self.needs_unbudgeted_peer:
+                        addresses = [each.address for each in message.contacts if each.address]
+                        raise BudgetedPeerError(
+                            "it is a dedicated seed, and no unbudgeted peer is connected", addresses
+                        )
                     elif isinstance(message, Referrals):
                         raise PeerStateError("it is a dedicated seed, which holds no data, and no peer is connected")
                     elif isinstance(message, Introduction):

@@ -54,6 +54,9 @@ class Connection:
     remote: Contact | None = None
     is_seed: bool = False
     generation_number: int = 0
+    # Whether the other end has sent a `BudgetNotice`, and whether it has sent a `BudgetQuery`.
+    has_budget: bool = False
+    needs_unbudgeted_peer: bool = False
     # What both ends have. An incompatible connection is closed instead.
     features: int = REQUIRED_FEATURES
     is_incompatible: bool = False

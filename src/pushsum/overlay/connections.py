@@ -24,7 +24,7 @@ from pushsum.overlay.handshake import Handshake
 from pushsum.overlay.incompatible_peers import IncompatiblePeers
 from pushsum.overlay.requests import Requests
 from pushsum.overlay.timeouts import Timeouts
-from pushsum.wire.messages import Addresses, Introduction, Keepalive, KeepaliveReply, Message, Progress
+from pushsum.wire.messages import Addresses, BudgetNotice, Introduction, Keepalive, KeepaliveReply, Message, Progress
 from pushsum.wire.versions import IncompatibleProtocolError
 
 __all__ = ["AddressFailed", "Connection", "Connections", "Contact", "RouteRequested"]
@@ -324,6 +324,8 @@ class Connections:
 
     def send_hello(self, connection: Connection) -> None:
         self.send(connection, self._handshake.build_hello(connection, self.addresses, self.load))
+        if self._handshake.has_budget and not connection.is_probe:
+            self.send(connection, BudgetNotice())
 
     def broadcast(self, message: Message) -> None:
         for connection in self.list_all():

@@ -54,7 +54,9 @@ class Handshake:
         constants: Mapping[str, str] | None,
         settings_version: int,
         is_seed: bool,
+        has_budget: bool = False,
     ) -> None:
+        self.has_budget = has_budget
         self._is_seed = is_seed
         self.settings_version = settings_version
         self._local = local

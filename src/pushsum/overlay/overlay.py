@@ -38,6 +38,7 @@ class OverlayConfig:
     is_seed: bool = False
     # Those in this peer's own certificate.
     limits: DeviceLimits = NO_LIMITS
+    has_budget: bool = False
 
 
 class Overlay:
@@ -54,7 +55,9 @@ class Overlay:
         self._local = local
         self._clock = clock
         self.address = config.address
-        self.handshake = Handshake(local, clock, counters, config.constants, settings_version, config.is_seed)
+        self.handshake = Handshake(
+            local, clock, counters, config.constants, settings_version, config.is_seed, config.has_budget
+        )
         self.connections = connections = Connections(clock, effects, counters, self.handshake, config.is_seed)
         self.context = context = OverlayContext(local, clock, connections, counters, rng)
         self.membership = Membership(context, [seed for seed in config.seeds if seed != config.address])
@@ -111,6 +114,8 @@ class Overlay:
             messages.RouteReply: traversal.handle_route_reply,
             messages.IntroductionRequest: traversal.handle_introduction_request,
             messages.Introduction: self._handle_introduction,
+            messages.BudgetNotice: self._handle_budget_notice,
+            messages.BudgetQuery: self.handle_budget_query,
         }
 
     def set_time(self, now: float) -> None:
@@ -238,6 +243,15 @@ class Overlay:
         record_addresses(connection, addresses)
         if not self.connections.is_seed:
             self.membership.add_partner(connection)
+
+    def handle_budget_query(self, connection: Connection, _: messages.BudgetQuery) -> None:
+        connection.needs_unbudgeted_peer = True
+        if self.handshake.has_budget:
+            self.connections.send(connection, messages.BudgetNotice())
+            self.connections.close(connection)
+
+    def _handle_budget_notice(self, connection: Connection, _: messages.BudgetNotice) -> None:
+        connection.has_budget = True
 
     def _answer_hello(self, connection: Connection) -> None:
         """Send the answering Hello before any check, so that a refused dialer learns the reason too."""

@@ -5,6 +5,7 @@ no event loop, clock or socket.
 """
 
 import contextlib
+import logging
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
@@ -33,6 +34,7 @@ MAX_INLINE_PARAMETER_COUNT = 100_000
 # A burst of updates ends after a pause of about three times what saving one takes, or after this many rounds.
 _BURST_PAUSE_S_PER_PARAMETER, _BURST_PAUSE_S_PER_TENSOR = 3e-8, 1.5e-4
 _MAX_BURST_ROUNDS = 0.25
+_logger = logging.getLogger(__name__)
 
 
 class Pending:
@@ -140,11 +142,7 @@ class BatchProcessor(Generic[CoreT]):
         while events:
             # Popping frees each frame as soon as the core is done with it.
             for connection_id, delivery in self._take_deliveries(events.pop(), refused_ids, now):
-                try:
-                    self._documents.install_received(delivery.kind, bytes(delivery.data))
-                except (InvalidInputError, StorageError) as error:
-                    self._refuse_connection(connection_id, str(error), refused_ids, now)
-                has_new_documents |= self.core.apply_documents(self._documents.list_documents(), now)
+                has_new_documents |= self._install_delivery(connection_id, delivery, refused_ids, now)
         self.core.apply_throttle(throttle, now)
         if now >= self._get_round_deadline():
             self.core.start_round(now)
@@ -197,6 +195,20 @@ class BatchProcessor(Generic[CoreT]):
             return [(event.connection_id, DocumentDelivery(DocumentKind.REVOCATION_LIST, event.data))]
         self._handle_event(event, refused_ids, now)
         return self.core.take_unverified_documents()
+
+    def _install_delivery(
+        self, connection_id: int, delivery: DocumentDelivery, refused_ids: list[int], now: float
+    ) -> bool:
+        """Return whether `delivery` is a new document. One that applies but is not yet saved keeps its connection."""
+        documents = list(self._documents.list_documents())
+        try:
+            self._documents.install_received(delivery.kind, bytes(delivery.data))
+        except (InvalidInputError, StorageError) as error:
+            if self._documents.list_documents() == documents:
+                self._refuse_connection(connection_id, str(error), refused_ids, now)
+            else:
+                _logger.warning("%s", error)
+        return self.core.apply_documents(self._documents.list_documents(), now)
 
     def _handle_event(self, event: NetworkEvent, refused_ids: list[int], now: float) -> None:
         connection_id = event.connection_id

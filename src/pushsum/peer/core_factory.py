@@ -7,6 +7,7 @@ core = create_core(state, settings, store, ...)
 """
 
 import random
+from dataclasses import replace
 
 from pushsum.accounts.state import create_state as create_replica
 from pushsum.base.arrays import Array
@@ -64,7 +65,7 @@ def create_core(
         state,
         settings,
         archive,
-        config,
+        replace(config, has_budget=has_budget),
         rng=rng,
         now=now,
         wall_time=wall_time,

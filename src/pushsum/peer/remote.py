@@ -2,21 +2,20 @@
 
 import asyncio
 import os
-import random
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Collection, Sequence
 from typing import TypeVar
 
 import numpy as np
 
 from pushsum.base.limits import compute_backoff_s
 from pushsum.codec.vectors import decode_vector
-from pushsum.core.audit import DeviceReport, JoinReport
+from pushsum.core.audit import DeviceReport
 from pushsum.errors import InvalidInputError, PeerStateError, PeerTimeoutError, PeerUnavailableError, ProtocolError
 from pushsum.identity.credentials import load_credentials
 from pushsum.metrics.history import decode_metrics
 from pushsum.metrics.results import MAX_WINDOW_COUNT, FleetMetrics, check_window_count
 from pushsum.network.audit_reports import decode_report
-from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, RequestClient, run_requests
+from pushsum.network.request_client import DEFAULT_REQUEST_TIMEOUT_S, BudgetedPeerError, RequestClient, run_requests
 from pushsum.peer.config import check_path, check_seeds, check_timeout
 from pushsum.peer.interface import DEFAULT_TIMEOUT_S
 from pushsum.peer.system_clock import read_clock
@@ -73,25 +72,16 @@ def fetch_fleet_metrics(
 def fetch_devices(
     *, credentials: str | os.PathLike[str], seeds: Sequence[str], timeout_s: float = DEFAULT_TIMEOUT_S
 ) -> tuple[DeviceReport, ...]:
-    """Return the joins that the first of `seeds` that answers knows. A dedicated seed asks one of its peers."""
-
-    async def read_report(client: RequestClient, address: str, route: tuple[int, ...]) -> JoinReport:
-        reply = await client.fetch_reply(address, AuditRequest(route, should_list_devices=True), AuditReply)
-        try:
-            return decode_report(reply.report)
-        except DecodeError as error:
-            raise ProtocolError(f"its report is invalid: {error}") from error
+    """Return the joins that the first of `seeds` that is current knows. A dedicated seed asks one of its peers."""
 
     async def read_devices(client: RequestClient, address: str) -> tuple[DeviceReport, ...]:
-        if (report := await read_report(client, address, ())).is_seed:
-            if not report.contacts:
-                raise PeerStateError("it is a dedicated seed, which holds no data, and no peer is connected")
-            try:
-                report = await read_report(client, address, (int(random.choice(report.contacts).peer_id, 16),))
-            except (PeerUnavailableError, ProtocolError) as error:
-                raise PeerStateError(f"the peer to which this seed relayed has failed: {error}") from None
+        reply = await client.fetch_reply(address, AuditRequest((), should_list_devices=True), AuditReply)
+        try:
+            report = decode_report(reply.report)
+        except DecodeError as error:
+            raise ProtocolError(f"its report is invalid: {error}") from error
         if not report.devices:
-            raise PeerStateError("it has reached no peer that has joined")
+            raise PeerStateError("it is not current, or has reached no peer that has joined")
         return report.devices
 
     return _read_any_seed(read_devices, "its devices", credentials, seeds, timeout_s, MAX_SCALAR_MESSAGE_SIZE_BYTES)
@@ -105,7 +95,10 @@ def _read_any_seed(
     timeout_s: float,
     max_reply_size_bytes: int,
 ) -> T:
-    """Try `seeds` in order, and repeat until `timeout_s` while `read_seed` raises PeerStateError for any of them."""
+    """Try `seeds` in order, and repeat until `timeout_s` while `read_seed` raises PeerStateError for any of them.
+
+    Peers with a budget are read last, and only if `_may_spend_budget`.
+    """
     check_path("credentials", credentials)
     check_seeds(seeds)
     check_timeout("timeout_s", timeout_s)
@@ -116,12 +109,19 @@ def _read_any_seed(
     async def poll_seeds(client: RequestClient) -> T:
         retry_count = 0
         while True:
-            errors: dict[str, Exception] = {}
-            for seed in dict.fromkeys(seeds):
-                try:
-                    return await read_seed(client, seed)
-                except (PeerUnavailableError, PeerStateError, ProtocolError) as error:
-                    errors[seed] = error
+            for needs_unbudgeted_peer in (True, False):
+                client.needs_unbudgeted_peer = needs_unbudgeted_peer
+                errors: dict[str, Exception] = {}
+                addresses = list(dict.fromkeys(seeds))
+                for address in addresses:
+                    try:
+                        return await read_seed(client, address)
+                    except (PeerUnavailableError, PeerStateError, ProtocolError) as error:
+                        errors[address] = error
+                        if isinstance(error, BudgetedPeerError) and address in seeds:
+                            addresses += [each for each in error.addresses if each not in addresses]
+                if not _may_spend_budget(errors.values(), is_late=read_clock() >= deadline - timeout_s / 2):
+                    break
             message = f"no seed sent {description}: " + "; ".join(f"{seed}: {each}" for seed, each in errors.items())
             if not any(isinstance(each, PeerStateError) for each in errors.values()):
                 raise PeerUnavailableError(message)
@@ -132,6 +132,13 @@ def _read_any_seed(
             retry_count += 1
 
     return run_requests(poll_seeds, load_credentials(credentials), DEFAULT_REQUEST_TIMEOUT_S, max_reply_size_bytes)
+
+
+def _may_spend_budget(errors: Collection[Exception], *, is_late: bool) -> bool:
+    """Return whether to ask the peers with a budget. Until `is_late`, one without that is not ready is awaited."""
+    state_errors = [each for each in errors if isinstance(each, PeerStateError)]
+    budgeted_count = sum(isinstance(each, BudgetedPeerError) for each in state_errors)
+    return budgeted_count > 0 and (is_late or budgeted_count == len(state_errors))
 
 
 def _decode_export(reply: ExportReply) -> Estimate:

@@ -100,6 +100,7 @@ class SeedCore:
         self._unidentified_handlers: MessageHandlers = {
             **client_handlers,
             messages.PeerHello: self._handle_hello,
+            messages.BudgetQuery: self.overlay.handle_budget_query,
             messages.ExportRequest: self._relay_client,
             MetricsRequest: self._relay_client,
         }
@@ -212,15 +213,21 @@ class SeedCore:
             self._directory.request_referrals(connection)
 
     def _relay_client(self, connection: Connection, _: messages.Message) -> None:
-        """Give a client that needs a member's answer a tunnel to one, or reply that none is connected."""
-        if members := self._directory.sample_clients(1):
+        """Give a client that needs a member's answer a tunnel to one, or else the peers that it can dial."""
+        is_unbudgeted = connection.needs_unbudgeted_peer
+        if members := self._directory.sample_clients(1, is_unbudgeted=is_unbudgeted):
             self.overlay.traversal.introducer.introduce_client(connection, members[0])
         else:
-            self._connections.send(connection, messages.Referrals())
+            self._connections.send(
+                connection, messages.Referrals(self._directory.list_hosts() if is_unbudgeted else ())
+            )
 
     def _handle_audit_message(
         self, connection: Connection, message: messages.AuditRequest | messages.AuditReply
     ) -> None:
+        if isinstance(message, messages.AuditRequest) and message.should_list_devices and connection.remote is None:
+            self._relay_client(connection, message)
+            return
         route_audit_message(
             self._connections, connection, message, lambda _: JOIN_REPORT_SERIALIZER.encode(self._build_report())
         )

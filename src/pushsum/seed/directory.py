@@ -13,6 +13,8 @@ from pushsum.wire.messages.connection import Stage
 _SAMPLE_COUNT, _CONNECTED_COUNT, _REMOTE_COUNT = 16, 4, 2
 _MAX_REMOTE_COUNT = 32
 _REMOTE_LIFETIME_ROUNDS = 12
+# A public peer visits one of its seeds every 2 rounds.
+_MAX_HOST_COUNT, _HOST_LIFETIME_ROUNDS = 4, 64
 # The members of a running swarm reach a seed that has been replaced within this time.
 _DISCOVERY_ROUNDS = 4
 _REQUEST = "referrals"
@@ -29,11 +31,16 @@ class Directory(OverlayComponent):
         self._clients: list[Connection] = []
         # By peer id, with the time: public peers, which visit only briefly, and the clients of other seeds.
         self._remote = BoundedDict[int, tuple[Contact, float]](_MAX_REMOTE_COUNT)
+        # By address, with the time: the public members without a budget.
+        self._hosts = BoundedDict[str, tuple[Contact, float]](_MAX_HOST_COUNT)
         self._started_at = self._clock.now
 
-    def sample_clients(self, count: int, excluded: Connection | None = None) -> list[Connection]:
+    def sample_clients(
+        self, count: int, excluded: Connection | None = None, *, is_unbudgeted: bool = False
+    ) -> list[Connection]:
         """Return up to `count` random connected peers, preferably members that others can connect to directly."""
-        sample = self._rng.sample(self._clients, min(_SAMPLE_COUNT, len(self._clients)))
+        clients = [each for each in self._clients if not each.has_budget] if is_unbudgeted else self._clients
+        sample = self._rng.sample(clients, min(_SAMPLE_COUNT, len(clients)))
         sample = [each for each in sample if each is not excluded and self._connections.get(each.connection_id)]
 
         def rank_client(client: Connection) -> tuple[bool, ...]:
@@ -42,21 +49,32 @@ class Directory(OverlayComponent):
 
         return sorted(sample, key=rank_client)[:count]
 
+    def list_hosts(self) -> tuple[Contact, ...]:
+        """Return the public members without a budget that have visited recently, the latest first."""
+        cutoff = self._clock.now - _HOST_LIFETIME_ROUNDS * self._clock.period_s
+        return tuple(contact for contact, seen_at in reversed(list(self._hosts.values())) if seen_at >= cutoff)
+
     def handle_request(self, connection: Connection, request: ReferralRequest) -> None:
         clock = self._clock
         self.stage = max(self.stage, request.stage)
-        contacts = [each.contact for each in self.sample_clients(_CONNECTED_COUNT, connection)]
+        clients = self.sample_clients(_CONNECTED_COUNT, connection)
+        contacts = [each.contact for each in clients]
         # Seeds exchange only their own clients, or they would circulate stopped peers forever.
         if not connection.is_seed:
             remote = [contact for contact, _ in self._remote.values()]
             contacts += self._rng.sample(remote, min(_REMOTE_COUNT, len(remote)))
             # The receiver connects to the first, which must at times be in a swarm that this seed does not serve.
             self._rng.shuffle(contacts)
+            # A new peer downloads the whole model, which would otherwise be likely to cost a phone its budget.
+            if request.stage is Stage.NEW and any(each.has_budget for each in clients) and (hosts := self.list_hosts()):
+                contacts.insert(0, self._rng.choice(hosts))
             if connection not in self._requests:
                 self._clients.append(connection)
             self._requests[connection] = request
             if connection.contact.address is not None:
                 self._remote.put(connection.contact.peer_id, (connection.contact, clock.now))
+                if request.stage is not Stage.NEW and not connection.has_budget:
+                    self._hosts.put(connection.contact.address, (connection.contact, clock.now))
         is_empty = self.stage is Stage.NEW and clock.now >= self._started_at + _DISCOVERY_ROUNDS * clock.period_s
         self._connections.send(connection, Referrals(tuple(contacts), self.stage, is_empty))
 

@@ -8,6 +8,8 @@ from pushsum.serialization import Serializer
 from pushsum.tensors.schema import MAX_SCHEMA_SIZE_BYTES, TensorSchema
 from pushsum.wire.messages.connection import (
     Addresses,
+    BudgetNotice,
+    BudgetQuery,
     Keepalive,
     KeepaliveReply,
     ModelDescription,
@@ -85,6 +87,8 @@ Message = (
     | UpgradeMessage
     | ReferralRequest
     | Referrals
+    | BudgetNotice
+    | BudgetQuery
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 # For a client that has asked for an `ExportReply`, which has a schema.

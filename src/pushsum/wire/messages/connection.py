@@ -123,5 +123,15 @@ class KeepaliveReply:
 
 
 @dataclass(frozen=True, slots=True)
+class BudgetNotice:
+    """The sender has a budget. It follows the sender's Hello, or refuses a `BudgetQuery`."""
+
+
+@dataclass(frozen=True, slots=True)
+class BudgetQuery:
+    """A client's next request is only for a peer without a budget. One with a budget closes the connection."""
+
+
+@dataclass(frozen=True, slots=True)
 class UnknownMessage:
     """What a message that a later release has added decodes as. It is ignored."""

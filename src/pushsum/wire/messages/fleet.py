@@ -1,8 +1,10 @@
 """The messages that spread what the operator has signed."""
 
 from dataclasses import dataclass
+from typing import Annotated
 
 from pushsum.base.arrays import Buffer
+from pushsum.base.constraints import Range
 from pushsum.base.documents import DocumentKind
 from pushsum.wire.messages.calls import CallMessage
 
@@ -13,6 +15,8 @@ class PieceInventory:
 
     generation_number: int
     piece_mask: int
+    # The time since any peer was last connected to one with the whole model, or None if the sender knows of none.
+    holder_age_s: Annotated[float, Range(0, 2**32)] | None = None
 
 
 @dataclass(frozen=True, slots=True)
