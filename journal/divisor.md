@@ -46,7 +46,8 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 
 - **A failover loses the table.** Connected trainers announce themselves to the new owner at its first heartbeat. One that cannot reach it until its first block is not counted there. Only the stopped owner knew of it.
   Replicating every announcement would send each phone 20,000 of them a round.
-- **A step can be saved with a weight above its announcement while the first block from its base is on its way.** It is immutable, and shares one divisor with its block. The owner raises that divisor so that the block counts only what was
+- **An announcement is not acknowledged.** The fault search showed that a forwarder's suspend lost it, so it now goes to a random peer if its next hop is gone. One that is in transit at a stop waits for its repetition.
+- **A step can be saved with a weight above its announcement while the first block from its base is on its way,** or in the 2 rounds before its peer notices that it is cut off. It is immutable, and shares one divisor with its block. The owner raises that divisor so that the block counts only what was
   reserved for its steps. The model then moves no further than announced, but the heavy step's base can get a part of the other steps' share. Raising the divisor until that step alone fits would let one phone cancel a round.
 - Progress that a trainer has deferred across a restart has the base of its new announcement, since stopping withdrew the old one.
 

@@ -11,4 +11,6 @@
 
 **Fix.** The rule was replaced: see [the divisor of steps](../divisor.md), which also has the options that lost, the limits and the costs.
 
+**Still open.** An announcement that no live owner has, and a heavier step whose author cannot know of the first block yet. That entry's limits say why; each has a test that is expected to fail.
+
 **Test.** `tests/protocol/test_announcements.py` and `tests/model/test_step_model.py`.

@@ -7,8 +7,8 @@ import pytest
 
 from pushsum.accounts import recent_authors
 from pushsum.wire.messages.offers import OfferList
-from tests.protocol.faults import get_value, record_messages, set_owner
-from tests.protocol.support import FixedWorkload, create_swarm, list_owners
+from tests.protocol.faults import expect_failure, get_value, record_messages, set_owner
+from tests.protocol.support import FixedWorkload, create_swarm, get_node, list_owners, wait_until
 from tests.training.simulated_peer import Phone
 
 NAMES = "abcd"
@@ -124,6 +124,40 @@ def test_first_steps_that_are_all_heavier_than_announced_count_equally(weight):
         assert get_value(swarm, "a") == pytest.approx(index / 4)
 
 
+@pytest.mark.parametrize(
+    "offline_rounds", [8, pytest.param(0, marks=expect_failure("W321: its author cannot know of the first block yet"))]
+)
+def test_a_heavier_step_that_is_saved_offline_does_not_take_the_share_of_a_later_one(offline_rounds):
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(0.5)
+    swarm.network.set_offline("b", True)
+    swarm.run_rounds(offline_rounds)
+    save_steps(swarm, "b", weight=1000.0)
+    finish_jobs(swarm, "a")
+    swarm.network.set_offline("b", False)
+    sent = record_messages(swarm)
+    wait_until(swarm, lambda: any((sender, phase) == ("b", "offer") for sender, _, phase, _ in sent), 20)
+    save_steps(swarm, "c", value=0.0, weight=10.0)
+    swarm.run_rounds(5)
+    assert 0.5 < get_value(swarm, "owner") <= 1
+
+
+@expect_failure("W321: only the stopped owner knew of the announcement")
+def test_an_announcement_outlasts_a_failover_while_its_trainer_is_paused():
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(1)
+    swarm.devices["b"].pause()
+    swarm.devices["owner"].stop()
+    swarm.run_rounds(15)
+    finish_jobs(swarm, "a")
+    swarm.devices["b"].resume()
+    swarm.run_rounds(3)
+    finish_jobs(swarm, "b")
+    assert get_value(swarm, "a") == pytest.approx(1)
+
+
 def test_a_new_trainer_without_a_weight_is_announced_with_the_mean():
     swarm = start_swarm()
     save_steps(swarm, NAMES, value=0.0, weight=100.0)
@@ -157,6 +191,25 @@ def test_a_closed_trainer_leaves_the_divisor_although_its_peer_runs(monkeypatch)
     swarm.run_rounds(1)
     finish_jobs(swarm, "a")
     assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+def test_an_announcement_passes_a_forwarder_that_has_suspended():
+    names = [f"p{index}" for index in range(16)]
+    swarm = create_swarm(names, workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1, min_cohort_count=1)
+    swarm.run_rounds(10)
+    [owner] = list_owners(swarm)
+    names_by_id = {each.state.replica.peer_id: name for name, each in swarm.devices.items()}
+    routes = {name: get_node(swarm, name).engine._stripes[0].tracker.route for name in names}
+    next_hops = {name: names_by_id[each.next_hop_id] for name, each in routes.items()}
+    trainer, forwarder = next(each for each in next_hops.items() if each[1] != owner)
+    swarm.devices[forwarder].hand_over(3 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: swarm.devices[forwarder].node is None)
+    swarm.run_rounds(0.02)
+    assert get_node(swarm, trainer).engine._stripes[0].tracker.route is routes[trainer]
+    announce_steps(swarm, [trainer])
+    finish_jobs(swarm, [owner])
+    finish_jobs(swarm, [trainer])
+    assert get_value(swarm, owner) == pytest.approx(1)
 
 
 def test_a_copy_of_a_trainer_is_in_the_divisor_of_its_inherited_step_once():

@@ -3,6 +3,7 @@
 from pushsum.engine.stripe import StripeInstance
 from pushsum.metrics.collector import MetricCollector
 from pushsum.roster.context import Context
+from pushsum.roster.owners import OwnerRoute
 from pushsum.wire.messages.offers import MAX_OFFER_COUNT, MAX_OFFER_HOP_COUNT, EntryOffer, OfferList
 
 _POSITION_BIT_COUNT = 32
@@ -36,7 +37,17 @@ class OfferRouter:
         elif term is not None:
             stripe.ownership.handle_offer(term, offer)
         elif (route := stripe.tracker.route) is not None and hop_count < MAX_OFFER_HOP_COUNT:
-            self._queued.setdefault(route.next_hop_id, []).append((offer, hop_count))
+            self._queued.setdefault(self._choose_next_hop(offer, route), []).append((offer, hop_count))
+
+    def _choose_next_hop(self, offer: EntryOffer, route: OwnerRoute) -> int:
+        """An announcement must reach the owner before its next block, so it bypasses a forwarder that has stopped."""
+        connections = self._context.connections
+        is_announcement = offer.announcement is not None and not offer.manifest
+        is_forwarded = route.next_hop_id != route.heartbeat.owner.peer_id
+        if not (is_announcement and is_forwarded) or connections.get_by_peer_id(route.next_hop_id) is not None:
+            return route.next_hop_id
+        peer_ids = [each.contact.peer_id for each in connections if each.can_mix]
+        return self._context.rng.choice(peer_ids) if peer_ids else route.next_hop_id
 
     def send_offers(self) -> None:
         connections, queued, self._queued = self._context.connections, self._queued, {}

@@ -102,6 +102,9 @@ class Steps:
     def limit_weight(self, step_weight: float, base_round_index: int | None) -> float:
         """Return the weight that `save_step` would give a step now."""
         bases = self._activity.find_bases(self._context, step_weight, base_round_index)
+        if not all(each.tracker.route for each in self._stripes):
+            # A peer that hears no owner may have missed the first block after its base.
+            return min(step_weight, bases[0].announced_weight)
         return limit_step_weight(self._context.state, bases, step_weight)
 
     def save_step(
