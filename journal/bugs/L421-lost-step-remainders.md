@@ -11,6 +11,7 @@
 | A lent step lost rows: 13% of the progress in the test. | Its block added them to the remainder, and the block of an earlier upload then cleared them as sent. | They wait beside the remainder until those uploads have ended. |
 | A step of zeros was never published. | Its grid was fixed when it was saved, before the previous block had left a remainder. It then refused every projection as too fine. | The grid follows the remainder at each offer. |
 
+A leaver saves that step only once it is current, so that rows from long ago are dropped as stale first.
 A remainder is one phone's typing, so no neighbor gets it. It travels only as part of a step, and waits for a full batch whenever a step would.
 
 **Wrong guess: a step of zeros can carry the remainder with its own divisor.** If the other trainers have stopped, ten corrections that were each 1/201 of their blocks would then count whole.

@@ -3,6 +3,7 @@
 import numpy as np
 import pytest
 
+from pushsum.accounts import step_remainder
 from pushsum.compression import rows
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from tests.protocol.support import FixedWorkload, create_swarm, sum_counter, wait_until
@@ -53,3 +54,14 @@ def test_suspend_keeps_the_unsent_rows_and_saves_no_step(swarm):
     complete_handover(swarm, "a", is_permanent=False)
     swarm.devices["a"].start()
     assert swarm.devices["a"].get_status().update_count == 3 and measure_rare_rows(swarm) < 0.1
+
+
+def test_a_peer_that_wakes_to_leave_publishes_no_stale_rows(swarm, monkeypatch):
+    monkeypatch.setattr(step_remainder, "MAX_REMAINDER_AGE_BLOCKS", 2)
+    complete_handover(swarm, "a", is_permanent=False)
+    for update_id in "uvw":
+        submit_steps(swarm, NAMES[1:], update_id)
+        swarm.run_rounds(swarm.config.settings.staleness_limit_rounds / 2)
+    swarm.devices["a"].start()
+    complete_handover(swarm, "a", is_permanent=True)
+    assert measure_rare_rows(swarm) < 0.1

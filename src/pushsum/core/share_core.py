@@ -268,7 +268,12 @@ class ShareCore:
         return receipt
 
     def _save_remainder_step(self) -> None:
-        """Save an uncompressed step of zeros if earlier steps have unsent rows, which it takes along."""
+        """Save an uncompressed step of zeros if earlier steps have unsent rows, which it takes along.
+
+        Only a current peer knows whether those rows are stale.
+        """
+        if self.node.writer.is_exhausted or not self.node.is_current:
+            return
         if (step_weight := self.node.engine.steps.find_remainder_weight()) is not None:
             delta, update_id = np.zeros(self.schema.size, np.float32), f"pushsum-remainder-{self.state.receipts.count}"
             self._save_update(delta, update_id, compute_update_digest(delta, True), step_weight)
