@@ -65,7 +65,6 @@ See `test_sides_whose_origins_differ_in_one_stripe_are_averaged_in_none`.
 - Stripes choose independently. They can differ if the younger side has about twice the older one's steps, or if both started together and their stripes' first blocks had other authors.
   Letting stripe 0 decide was designed, but not built. Its verdict changes when a recent copy of the loser returns, and by then another stripe may have discarded that copy for good. So a peer would have to keep or refuse
   the loser's branches instead of merging them, which changes replication and receipts.
-- A peer that has no branch yet compares each stripe's origin with its own model. Near the limit of 2%, its uploaded step can count in only some stripes.
 - `submit_update` checks the age and the generation of its `base`, but not its origin. A caller other than a trainer must watch `Status.origin_change_count`.
 - A model from an upgrade has no known origin, and is averaged with any other.
 

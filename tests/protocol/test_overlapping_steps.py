@@ -1,5 +1,7 @@
 """A trainer may begin its next step before the last is published. That step shares its base with other trainers'."""
 
+from dataclasses import replace
+
 import pytest
 
 from tests.protocol.faults import get_value, wait_for_phase
@@ -32,4 +34,22 @@ def test_heavier_next_steps_do_not_shorten_steps_from_their_own_base():
     save_steps(swarm, "ab")
     announce_steps(swarm, "ab", 10.0)
     swarm.run_rounds(3)
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+@pytest.mark.parametrize(("event", "previous_weight"), [("restart", 1.0), ("settings", 10.0)])
+def test_a_step_is_announced_while_the_previous_one_waits_for_its_first_offer(event, previous_weight):
+    swarm = start_swarm()
+    device = swarm.devices["a"]
+    save_steps(swarm, "a", value=0.0, weight=previous_weight)
+    if event == "restart":
+        device.stop()
+        device.start()
+    else:
+        settings = replace(swarm.config.settings, metrics_window_s=120)
+        for each in swarm.devices.values():
+            each.call(lambda core, now: core.node.apply_settings(settings, 1))
+    swarm.run_rounds(0.2)
+    announce_steps(swarm, "ab", 10.0)
+    finish_jobs(swarm, "ba", 10.0)
     assert get_value(swarm, "owner") == pytest.approx(1)

@@ -53,6 +53,7 @@ class Activity:
     generation_number: int = 0
     starts: list[_Start] = field(default_factory=list)
     # By stripe index.
+    first_offer_times: dict[int, float] = field(default_factory=dict)
     tables: dict[int, TrainerTable] = field(default_factory=dict)
 
     def follow_generation(self, state: ReplicaState) -> None:
@@ -130,13 +131,23 @@ class Announcer:
         self._withdrawn: Heartbeat | None = None
 
     def take_offer(
-        self, offerer: Offerer, heartbeat: Heartbeat, entries: Sequence[StepEntry], header: SumHeader, kind: UploadKind
+        self,
+        offerer: Offerer,
+        heartbeat: Heartbeat,
+        entries: Sequence[StepEntry],
+        header: SumHeader,
+        kind: UploadKind,
+        min_weight: float = 0.0,
     ) -> EntryOffer | None:
-        """Return the offer to send now, if any. `entries` and `header` are those of the next upload."""
+        """Return the offer to send now, if any. `entries` and `header` are those of the next upload.
+
+        A next step is announced with at least `min_weight`.
+        """
         context, activity, index = self._context, self._activity, self._stripe_index
         next_weight = 0.0 if offerer.is_stopping else activity.get_next_weight(context.clock.now)
         if not (entries or next_weight):
             return self._take_withdrawal(offerer, heartbeat)
+        next_weight = next_weight and max(next_weight, min_weight)
         is_explicit = bool(next_weight) and activity.is_explicit
         if not self._is_due(heartbeat, header.manifest, kind, next_weight, is_explicit=is_explicit):
             return None

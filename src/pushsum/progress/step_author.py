@@ -24,7 +24,14 @@ from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
 from pushsum.progress.activity import Activity, Announcer
 from pushsum.progress.step_compression import draw_row_counts, encode_levels, predict_sparse_rms, project_upload
-from pushsum.progress.step_staleness import drop_step, has_caught_up, is_committed, is_stale
+from pushsum.progress.step_staleness import (
+    counts_in_any_stripe,
+    drop_step,
+    has_caught_up,
+    has_lost_origin,
+    is_committed,
+    is_stale,
+)
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.owners import OwnerTracker
@@ -71,7 +78,8 @@ class StepAuthor:
         # Those of the last step, if this run has saved it and prepared no upload since.
         self._unsent_indexes: IndexRange | None = None
         self._loan: _Loan | None = None
-        self._offer_at = context.clock.now + _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
+        wait_s = _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
+        self._offer_at = activity.first_offer_times.setdefault(stripe_index, context.clock.now + wait_s)
         # The block count and whether the owner was lost, and the local time since which both are unchanged.
         self._stripe_state, self._unchanged_since = (replica.progress.step_block_count, False), 0.0
 
@@ -152,9 +160,11 @@ class StepAuthor:
             self._loan = None
         if route is None or self._replica.synced_at is None or context.state.is_forked:
             return None
-        if not (offerer.is_stopping or context.clock.is_due(self._offer_at)):
-            return None
         entries, _, header = self._select_entries(self._count_lent_entries())
+        if not (offerer.is_stopping or context.clock.is_due(self._offer_at)):
+            # The announcement of the next step replaces the owner's row for the saved ones.
+            kind, min_weight = self._create_kind(), to_float(header.weight_units)
+            return self._announcer.take_offer(offerer, route.heartbeat, [], SumHeader(), kind, min_weight)
         offer = self._announcer.take_offer(offerer, route.heartbeat, entries, header, self._create_kind())
         if offer is None or not offer.has_update:
             return offer
@@ -293,7 +303,7 @@ class StepAuthor:
         """The first upload commits all stripes, so it waits until the step's origin and age can be judged."""
         context = self._context
         if entry.has_other_origin:
-            return False
+            return not entry.base_block_count and counts_in_any_stripe(context.state, entry)
         if context.clock.is_recent(entry.saved_at):
             is_usable = context.clock.mixed_at is not None
         else:
@@ -309,7 +319,7 @@ class StepAuthor:
             if entry.has_other_origin or (has_mixed and is_stale(context, entry)):
                 if not is_committed(context.state, entry):
                     drop_step(context, entry, range(len(context.state.stripes)))
-                elif entry.has_other_origin:
+                elif has_lost_origin(context.state, entry):
                     drop_step(context, entry, [index])
         while self.log.entries and self._has_unusable_rest():
             drop_step(context, self.log.entries[0], [index])

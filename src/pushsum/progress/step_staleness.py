@@ -23,6 +23,28 @@ def is_committed(state: ReplicaState, entry: StepEntry) -> bool:
     return bool(entry.upload_stop) or any(log.has_published(entry.update_indexes[0]) for log in state.step_logs)
 
 
+def counts_in_any_stripe(state: ReplicaState, entry: StepEntry) -> bool:
+    """Return whether a stripe has published the step, and no merge has discarded it there."""
+    return any(
+        progress.merged is not None
+        and log.has_published(entry.update_indexes[0])
+        and not progress.merged.header.discarded.count_labels(entry.author_id, entry.stop - 1, entry.stop)
+        for progress, log in zip(state.progress, state.step_logs, strict=True)
+    )
+
+
+def has_lost_origin(state: ReplicaState, entry: StepEntry) -> bool:
+    """Return whether the stripe of `entry` must give up that committed step for its origin.
+
+    Before its first block, each stripe compares the step's model with its own origin, and a join can have moved only
+    some of those. The step then stays while any stripe has it, or may yet publish it.
+    """
+    if not entry.has_other_origin or entry.base_block_count:
+        return entry.has_other_origin
+    entries = (log.find_entry(entry.update_indexes[0]) for log in state.step_logs)
+    return all(each is None or each.has_other_origin for each in entries) and not counts_in_any_stripe(state, entry)
+
+
 def is_stale(context: Context, entry: StepEntry) -> bool:
     """Return whether the step is over K rounds old, and over K blocks in every stripe that has yet to publish it.
 
