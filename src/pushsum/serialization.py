@@ -290,6 +290,8 @@ def _decode_float(tree: Any, _: list[memoryview]) -> Any:
 def _add_buffer(value: Buffer, buffers: _Buffers) -> int:
     if memoryview(value).nbytes != len(value):
         raise TypeError(f"expected a flat buffer of bytes, got shape {memoryview(value).shape}")
+    # Empty bytes are not always one object, and equal values should have equal encodings.
+    value = b"" if type(value) is bytes and not value else value
     return buffers.setdefault(id(value), (len(buffers), value))[0]
 
 
