@@ -52,7 +52,9 @@ class Node:
         self.clock, self.effects = Clock(saved, swarm.settings, swarm.now, swarm.now), Effects()
         incarnation = swarm.rng.getrandbits(63)
         handshake = SimpleNamespace(
-            build_hello=lambda *_: Contact(self.state.peer_id, incarnation, self.address), record_refusal=raise_refusal
+            build_hello=lambda *_: Contact(self.state.peer_id, incarnation, self.address),
+            record_refusal=raise_refusal,
+            has_budget=False,
         )
         self.connections = Connections(self.clock, self.effects, self.counters, handshake)
         self.connections.addresses = messages.Addresses(self.address)
