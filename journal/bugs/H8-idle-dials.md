@@ -12,6 +12,8 @@ connect, for a neighbor to report it, or for the peer's hourly probe.
 Two other parts were not attempted. Join records grow without bound, since the audit needs each of them. Public peers
 send many times the median, since peers behind NAT can reach only them.
 
+[Growth](../growth.md) has the size of the joins after a year, and why they cannot be bounded.
+
 **Test.** `tests/protocol/test_passive_outboxes.py`. `test_uninstalls.py` has an expected failure for the join records.
 
 **Cost.** A receiver that returns after the departure timeout, and shares no neighbor with the sender, is found later.

@@ -1,10 +1,12 @@
 """Two copies of a disk keep their updates apart, whatever their wall clocks, at one manifest row for each run."""
 
+import numpy as np
 import pytest
 
 from pushsum.testing.simulator.violations import PromiseViolationError
-from tests.protocol.faults import expect_failure, get_counters
+from tests.protocol.faults import expect_failure, get_counters, get_value
 from tests.protocol.support import (
+    FixedWorkload,
     assert_converges_to,
     create_swarm,
     find_non_owner,
@@ -143,3 +145,21 @@ def test_a_snapshot_that_publishes_the_first_updates_of_an_entry_does_not_make_t
     assert_converges_to(swarm, 3.0)
     swarm.restore_backup(backups[-1], name, keeps_identity=True).start()
     assert_converges_to(swarm, 5.0)
+
+
+@pytest.mark.parametrize(
+    "wall_error_s", [2 * HOUR_S, pytest.param(0.0, marks=expect_failure("L160: the labels of steps have no gaps"))]
+)
+def test_an_offline_step_counts_after_an_unnoticed_restore(wall_error_s):
+    swarm = create_swarm("abc", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}), min_cohort_count=1)
+    name, step = find_non_owner(swarm), {"w": np.ones(8)}
+    backup = swarm.take_backup(name)
+    restart_peer(swarm, name, wall_error_s=HOUR_S)
+    swarm.submit_update(name, step, as_step=True)
+    swarm.run_rounds(10)
+    swarm.network.set_offline(name, True)
+    swarm.restore_backup(backup, name, keeps_identity=True).start(wall_error_s=wall_error_s)
+    swarm.submit_update(name, step, as_step=True)
+    swarm.network.set_offline(name, False)
+    swarm.run_rounds(15)
+    assert get_value(swarm, name) == pytest.approx(3.0, abs=0.01)

@@ -10,7 +10,8 @@ from pushsum.accounts.version import Version
 from pushsum.wire.messages import MESSAGE_SERIALIZER
 from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.reports import NeighborReport, Profile, ReplicaReport
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, wait_until
+from tests.protocol.faults import expect_failure
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, list_owners, wait_until
 
 
 def add_history(swarm, name, *, author_count=0, join_count=0):
@@ -55,3 +56,11 @@ def test_the_check_for_duplicates_compares_no_more_manifests_than_there_are_acco
     assert not AccountSet(accounts).has_duplicate_entry()
     assert len(calls) <= len(accounts)
     assert AccountSet(accounts | {999: Account(Head(999, 1, 1, 1), sums[150])}).has_duplicate_entry()
+
+
+@expect_failure("H369: only its owner may absorb an account")
+def test_destroyed_owners_leave_no_accounts():
+    swarm = create_swarm("abc", stripe_count=1)
+    swarm.destroy_disk(list_owners(swarm)[0])
+    swarm.run_rounds(30)
+    assert [len(device.state.replica.accounts[0].by_id) for device in swarm.devices.values()] == [1, 1]
