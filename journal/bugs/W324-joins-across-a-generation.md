@@ -22,3 +22,6 @@ where one entry brings its weight together with the adopted mass. Until then it 
 **Still open.** The fault search found this case, which the fix has added. A directory is copied before it has met any peer. The copy shares the join, and the original first meets the swarm in a later generation.
 Its weight then divides that generation's plain updates twice. The original cannot know of the copy before it has the map of joins, and it might never get that from behind a partition.
 Treating every restarted peer's join as shared would bring the dilution back for a first download that is interrupted, which is far more common. See `test_a_copy_of_an_unshared_join_adds_no_weight`.
+
+**Narrowed.** The fault search also found the weight doubled when the copy had met nobody either, since the two rows of the join never merged. A merge now keeps the later generation,
+so the open case needs an account that has already carried the weight. See `test_a_copy_from_before_a_generation_does_not_double_the_weight_of_a_peer_that_had_met_nobody`.

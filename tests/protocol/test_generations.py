@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from pushsum.base.documents import DocumentKind
+from pushsum.base.weights import to_units
 from pushsum.codec.generations import encode_model
 from pushsum.errors import StaleUpdateError
 from pushsum.testing.simulator.documents import sign_document
@@ -233,3 +234,16 @@ def test_pieces_come_from_peers_with_a_budget_only_if_the_others_do_not_deliver(
     swarm.network.intercept = lambda sender, _, each: None if sender == "host" and has_piece(each) else each
     wait_for_generation(swarm, phone_names, 2)
     assert count_phone_bytes() > 0
+
+
+def test_a_copy_from_before_a_generation_does_not_double_the_weight_of_a_peer_that_had_met_nobody():
+    swarm = create_swarm("a")
+    backup = swarm.take_backup("a")
+    publish_model(swarm, "a")
+    swarm.run_rounds(2)
+    swarm.add_host("copy", ["a"])
+    swarm.restore_backup(backup, "copy").start()
+    add_peer(swarm, "b")
+    swarm.run_rounds(10)
+    assert {each.state.replica.get_weight_units(0) for each in swarm.devices.values()} == {to_units(2.0)}
+    assert check_audit(swarm).averaged_weight == 2

@@ -56,6 +56,9 @@ class Join:
     def merge(self, other: "Join") -> "Join":
         """Return the newer join with the newer name, or `self` if it has both. Two disks can issue the same version."""
         newer = other if (other.version, other.step_weight) > (self.version, self.step_weight) else self
+        # A peer that has met nobody moves its join to a new generation, and a copy of its directory does not.
+        if (number := max(self.generation_number, other.generation_number)) != newer.generation_number:
+            newer = replace(newer, generation_number=number)
         named = max(self, other, key=lambda each: (each.name_version, each.name, each.peer_id))
         if named is newer:
             return newer
