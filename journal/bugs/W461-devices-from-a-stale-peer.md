@@ -6,8 +6,9 @@
 
 **Cause.** It asked a random client of the seed, which answered whether or not it had caught up.
 
-**Fix.** Only a current peer lists devices, as for an export, and the seed chooses the peer in the same way.
+**Fix.** Only a current peer lists devices, as for an export, and only while no neighbor reports more joins, since those are repaired separately.
+A dedicated seed chooses the peer as for an export.
 
-**Test.** `test_a_peer_that_is_not_current_lists_no_devices`.
+**Test.** `test_a_peer_that_is_not_current_lists_no_devices` and `test_a_current_peer_that_lacks_joins_lists_no_devices`.
 
 **Cost.** `peers` times out while no peer is current.

@@ -2,12 +2,17 @@
 
 import pytest
 
+from pushsum.core.audit import JOIN_REPORT_SERIALIZER
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from pushsum.wire.messages import AuditRequest
+from pushsum.wire.messages.reports import JoinList, JoinsRequest
+from tests.protocol.faults import find_body, record_messages
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
     create_swarm,
     fill_tensor,
+    get_node,
     list_owners,
     restart_peer,
     submit_update,
@@ -186,3 +191,40 @@ def test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm(i
         swarm.devices[name].start()
     swarm.run_rounds(40)
     assert_converges_to(swarm, 6.0)
+
+
+@pytest.mark.parametrize("nat_kind", ["home", "none"])
+def test_first_downloads_cost_no_budget_while_a_host_can_serve_them(nat_kind):
+    swarm = create_seeded_swarm([], size=4096)
+    add_phone(swarm, "host", nat_kind="none")
+    for index in range(6):
+        add_phone(swarm, f"phone{index}", nat_kind=nat_kind, has_budget=True)
+    assert_converges_to(swarm, 1.0)
+    sent = record_messages(swarm)
+    for index in range(6, 10):
+        sent.clear()
+        name = f"phone{index}"
+        device = add_phone(swarm, name, adopt=True, has_budget=True)
+        wait_until(swarm, lambda device=device: device.state.replica.has_joined, max_rounds=2)
+        assert {sender for sender, receiver, phase, _ in sent if receiver == name and phase} == {"host"}
+        assert_converges_to(swarm, 1.0)
+
+
+def test_a_current_peer_that_lacks_joins_lists_no_devices():
+    def drop_joins(sender, receiver, message):
+        has_joins = isinstance(message, JoinList) or isinstance(find_body(message), JoinsRequest)
+        return None if has_joins and "a" in (sender, receiver) else message
+
+    def count_devices():
+        dispatcher = swarm.devices["a"].node.core._dispatcher
+        parts = dispatcher._encode_report(AuditRequest((), should_list_devices=True))
+        return len(JOIN_REPORT_SERIALIZER.decode(b"".join(parts)).devices)
+
+    swarm = create_swarm("bca")
+    swarm.network.intercept = drop_joins
+    add_peer(swarm, "d")
+    swarm.run_rounds(6)
+    assert get_node(swarm, "a").is_current
+    assert count_devices() == 0
+    swarm.network.intercept = None
+    wait_until(swarm, lambda: count_devices() == 4)

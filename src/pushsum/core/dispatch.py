@@ -136,6 +136,6 @@ class Dispatcher:
     def _encode_report(self, request: messages.AuditRequest) -> list[Buffer]:
         report = omit_known_joins(build_running_report(self._node), request.known_digests)
         if request.should_list_devices:
-            # A peer that is not current may lack joins and publishes.
-            report = replace(report, joins={}, devices=list_devices(self._node) if self._node.is_current else ())
+            is_complete = self._node.is_current and not self._node.engine.lacks_joins
+            report = replace(report, joins={}, devices=list_devices(self._node) if is_complete else ())
         return JOIN_REPORT_SERIALIZER.encode(report)

@@ -207,6 +207,10 @@ class Engine:
         return self._joins.copy_count
 
     @property
+    def lacks_joins(self) -> bool:
+        return self._joins.is_behind
+
+    @property
     def is_alone(self) -> bool:
         """Whether every other peer that this one knows of has left."""
         state = self._context.state

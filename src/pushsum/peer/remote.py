@@ -81,7 +81,7 @@ def fetch_devices(
         except DecodeError as error:
             raise ProtocolError(f"its report is invalid: {error}") from error
         if not report.devices:
-            raise PeerStateError("it is not current, or has reached no peer that has joined")
+            raise PeerStateError("it is not current, or lacks joins")
         return report.devices
 
     return _read_any_seed(read_devices, "its devices", credentials, seeds, timeout_s, MAX_SCALAR_MESSAGE_SIZE_BYTES)

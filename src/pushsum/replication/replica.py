@@ -29,6 +29,7 @@ from pushsum.accounts.value_grid import ValueGrid, choose_grids
 from pushsum.accounts.version import Version
 from pushsum.base.arrays import Float64Array
 from pushsum.errors import ProtocolError
+from pushsum.replication.first_download import FirstDownload
 from pushsum.replication.link import Link
 from pushsum.replication.recency import Recency
 from pushsum.replication.recent_blocks import drop_joined_models
@@ -59,6 +60,7 @@ class Replica:
         self._server = ReplicaServer(context, link.uplink, stripe_index)
         self._rescuer = Rescuer(context, stripe_index)
         self._downlink = link.downlink
+        self._first_download = FirstDownload(context, neighbors, stripe_index)
         self._call: Call[CallBody] | None = None
         # The neighbors that are ahead, and the replica and the neighbors' revision for which that was computed.
         self._sources: list[Neighbor] = []
@@ -198,7 +200,8 @@ class Replica:
             return None
         clock, get_connection = self._context.clock, self._context.connections.get_by_peer_id
         self._sources = [each for each in self._sources if get_connection(each.contact.peer_id) is each.connection]
-        ready = [each for each in self._sources if clock.is_due(self._busy.get(each.contact.peer_id, (-math.inf,))[0])]
+        sources = self._first_download.select_sources(self._sources)
+        ready = [each for each in sources if clock.is_due(self._busy.get(each.contact.peer_id, (-math.inf,))[0])]
         return max(ready, key=self._rank_source, default=None)
 
     def _compare_versions(self) -> None:
@@ -283,6 +286,7 @@ class Replica:
         previous = self.version
         try:
             if isinstance(call.reply, CatchUpReply):
+                self._first_download.finish()
                 self._install_reply(call.reply, call.payloads)
                 if self.accounts.heights != previous.heights and self.accounts.has_duplicate_entry():
                     self._report_fork("an entry of that directory is final in two accounts, and counts twice")

@@ -59,6 +59,12 @@ class JoinGossip:
         """The neighbors that have confirmed in this run that they have the peer's own join."""
         return sum(call.reply is not None for call in self._copies.values())
 
+    @property
+    def is_behind(self) -> bool:
+        """Whether a linked neighbor has reported more joins."""
+        digests = (each.report.joins_digest for each in self._neighbors.linked if each.report is not None)
+        return any(digest >> _HASH_BIT_COUNT > len(self._context.state.joins) for digest in digests)
+
     def recompute_digest(self) -> None:
         """Call it after the map has changed other than through `merge_joins`."""
         self._bucket_digests[:] = 0
@@ -194,6 +200,8 @@ class JoinGossip:
             count = self._choose_bucket_count()
             candidates = ahead or differing
             sources = [each for each, report in candidates.items() if not report.profile.is_full] or list(candidates)
+            if ahead:
+                sources = [each for each in sources if not each.connection.has_budget] or sources
             request, self._repaired_at = JoinsRequest(self._fold_digests(count).tobytes()), clock.now
             self._repair = context.calls.start_call(context.rng.choice(sources).contact, request)
         if is_due or (reports and not differing):
