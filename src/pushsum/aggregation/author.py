@@ -99,6 +99,17 @@ def compute_adoption(state: ReplicaState, stripe_index: int) -> tuple[Lane, Floa
     return Lane.UPDATE if len(total.mass) else Lane.MODEL, state.divide_updates(stripe_index, total)
 
 
+def is_outdated_join(state: ReplicaState, stripe_index: int, lane: Lane, total: Sum) -> bool:
+    """Return whether `total` has joined models of which only the weight would count, and dilute the updates.
+
+    An owner drops such a sum, which was uploaded before the first step. Its authors then adopt the updates instead.
+    """
+    if not (state.progress[stripe_index].branches and lane in (Lane.MODEL, Lane.SHARED_MODEL)):
+        return False
+    has_model = lane is Lane.SHARED_MODEL or bool(total.mass.any())
+    return has_model and len(state.accounts[stripe_index].compute_narrow_total().mass) > 0
+
+
 def round_mass(context: Context, stripe_index: int, mass: Float64Array) -> bytes:
     stripe = context.state.stripes[stripe_index]
     if not len(mass):
@@ -168,6 +179,7 @@ class Author:
         if accounts is not self._checked_accounts:
             self._check_replica(accounts)
         elif ref(self._replica.progress) != self._checked_progress:
+            self._adopt_trained_model()
             self._check_remainder()
         if self._may_be_sent_elsewhere(route.heartbeat.account_id):
             if self._replica.is_release_pending:
@@ -288,10 +300,11 @@ class Author:
         return is_unchanged
 
     def _adopt_trained_model(self) -> None:
-        """Replace an unsent joined model, of which only the weight would count and dilute the updates."""
+        """Replace a joined model that does not count yet, of which only the weight would, and dilute the updates."""
         context, index = self._context, self._stripe.index
-        for entry in self.log.entries:
-            if entry.lane is Lane.SHARED_MODEL or (entry.lane is Lane.MODEL and not entry.slots):
+        for entry in self.log.entries if self._replica.progress.branches else ():
+            is_uncounted = not entry.entry_id.is_in(self._replica.accounts.total.manifest)
+            if entry.lane is Lane.SHARED_MODEL or (entry.lane is Lane.MODEL and is_uncounted):
                 lane, values = compute_adoption(context.state, index)
                 data = round_mass(context, index, values * to_float(entry.weight_units))
                 if (lane, data) != (entry.lane, entry.data):
@@ -307,8 +320,7 @@ class Author:
     def _check_replica(self, accounts: AccountSet) -> None:
         """Seal what `accounts` has made due, such as a remainder that is too large for their model."""
         context, self._checked_accounts = self._context, accounts
-        if self._replica.progress.branches:
-            self._adopt_trained_model()
+        self._adopt_trained_model()
         if (
             self.log.unsealed_indexes
             and accounts.total.manifest.get_stop(context.state.peer_id) > self.log.sealed_label

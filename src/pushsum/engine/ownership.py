@@ -19,6 +19,7 @@ from pushsum.accounts.account import AccountSet, Block, Head
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.accounts.version import Version
+from pushsum.aggregation.author import is_outdated_join
 from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base import tuning
@@ -314,6 +315,8 @@ class Ownership:
     def _settle_sum(self, collection: Collection, total: Sum) -> None:
         accounts, rng = self._replica.accounts, self._context.rng
         if not total.manifest or accounts.heights[collection.account_id] >= collection.last_height:
+            return
+        if is_outdated_join(self._context.state, self._stripe.index, collection.kind.lane, total):
             return
         data = None
         if collection.kind.lane is Lane.SHARED_MODEL:

@@ -1,0 +1,19 @@
+# L417: an adoption just before the first step took back a part of a plain update (partly fixed)
+
+**Found by.** An independent tester (a language model), on real processes.
+
+**Cause.** An entry has one lane. Before training, an adopter therefore puts the whole estimate, with the average of the plain updates, into the lane of joined models. Training drops that lane, and keeps the weight.
+
+| Form | Symptom | State |
+|---|---|---|
+| The join is on its way when the first step is published | Half of a final plain update was lost. | Fixed. The owner drops a sum of joined models once the swarm has trained and has updates. Its authors replace any join that does not count yet, and not only one that was never uploaded. |
+| The adoption is on one side of a partition, and both sides then take their first steps | It moves that side's origin, although the estimates are equal. The heal discards one side's final steps, and the update counts 0.8 times. | Open |
+
+**Tried.** Two entries: the join with the average of the joined models, and then an update with that of the updates. It fixed the second form and not the first, and 29 existing tests failed.
+The estimate moves between the two entries, and stays there if the adopter stops. A second sketch of the whole estimate in the origin would keep the steps, but not the update.
+
+**Left to try.** One entry with both lanes, whose uploads and blocks have twice the stripe's size.
+
+**Test.** `tests/protocol/test_adoption_before_training.py`. The second form is expected to fail.
+
+**Cost.** Such a join takes one more upload.
