@@ -11,4 +11,4 @@ Without any fault, a member failed by starting its own stop between the invitati
 It cannot hand a covered copy over either: if the first upload counts after all, the owner must drop that copy, and with it the neighbors' cover, which they have subtracted. An uncovered copy would expose its values.
 Cover that is a copy too, and is subtracted only by an owner that uses it, would need another kind of sum. It was not built.
 
-**Test.** `test_peers_that_stop_while_their_window_is_collected_keep_their_values`, of which one case is expected to fail.
+**Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails` is expected to fail.

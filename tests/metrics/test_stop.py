@@ -5,11 +5,13 @@ import dataclasses
 import pytest
 
 from pushsum.base.phases import Throttle
+from pushsum.wire.messages.batches import MemberReply
 from tests.metrics.support import (
     create_fleet,
     find_collector,
     read_windows,
     record_losses,
+    record_messages,
     record_metric,
     run_until_round,
     stop_peers,
@@ -41,26 +43,39 @@ def test_a_peer_that_stops_hands_over_its_open_window(method):
     assert {name: value.mean for name, value in window.metrics.items()} == {"loss": expected_mean, "only on d": 7}
 
 
-@pytest.mark.parametrize(
-    ("seed", "start_round"),
-    [
-        (0, 6.99),
-        (1, 7.0),
-        (3, 6.96),
-        pytest.param(0, 6.93, marks=expect_failure("L412: an upload's batch fails later")),
-    ],
-)
-def test_peers_that_stop_while_their_window_is_collected_keep_their_values(seed, start_round):
-    swarm = create_fleet("abcdefghijkl", seed=seed)
-    for name in swarm.devices:
-        record_metric(swarm, name, "loss", 1, 100)
-    collector = find_collector(swarm)
-    run_until_round(swarm, start_round)
-    for name in sorted(swarm.devices.keys() - {collector})[2:]:
-        stop_peers(swarm, name, "suspend")
-        swarm.scheduler.run_for(0.03)
+def wait_for_invitation(swarm, messages, name):
+    """Run until `name` has accepted the owner's invitation to the batch of window 6."""
+    run_until_round(swarm, 6.5)
+    messages.clear()
+    while not any(sender == name and isinstance(body, MemberReply) for sender, body in messages):
+        assert swarm.scheduler.now < 12 * swarm.period_s
+        swarm.scheduler.run_for(0.001)
+
+
+def test_a_member_that_stops_after_its_invitation_does_not_void_the_batch():
+    swarm = create_fleet("abcdef")
+    expected_mean, messages, collector = record_losses(swarm, "abcdef"), record_messages(swarm), find_collector(swarm)
+    stopping_name, other_name, *_ = sorted(swarm.devices.keys() - {collector})
+    wait_for_invitation(swarm, messages, stopping_name)
+    stop_peers(swarm, stopping_name, "close")
+    run_until_round(swarm, 18.1)
+    assert sum(sender == other_name and isinstance(body, MemberReply) for sender, body in messages) == 1
+    assert read_loss(swarm, collector, 6) == (expected_mean, 21)
+
+
+@expect_failure("L412: a stopping peer takes its upload for delivered")
+def test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails():
+    swarm = create_fleet("abcdef")
+    expected_mean, messages, collector = record_losses(swarm, "abcdef"), record_messages(swarm), find_collector(swarm)
+    paused_name, stopping_name, *_ = sorted(swarm.devices.keys() - {collector})
+    wait_for_invitation(swarm, messages, paused_name)
+    swarm.devices[paused_name].pause()
+    swarm.scheduler.run_for(1)
+    stop_peers(swarm, stopping_name, "close")
+    swarm.run_rounds(2.5)
+    swarm.devices[paused_name].resume()
     run_until_round(swarm, 24.1)
-    assert read_loss(swarm, collector, 6) == (1, 1200)
+    assert read_loss(swarm, collector, 6) == (expected_mean, 21)
 
 
 @pytest.mark.parametrize("paused_name", "bcd")

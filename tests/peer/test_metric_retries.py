@@ -6,8 +6,14 @@ import pytest
 from pushsum import InvalidInputError
 from pushsum.metrics.recorder import MetricRecorder
 from pushsum.metrics.results import MetricValue
-from tests.metrics.support import close_peers, create_fleet, record_metric, run_until_round
-from tests.protocol.support import get_node
+from tests.metrics.support import (
+    close_peers,
+    create_fleet,
+    read_windows,
+    record_metric,
+    run_until_round,
+)
+from tests.protocol.support import get_node, restart_peer
 
 
 def test_a_retry_in_a_later_window_is_ignored():
@@ -75,3 +81,22 @@ def test_a_retry_of_a_value_that_was_never_sent_counts_after_a_restart():
     second.restore_ids(first.take_sent_ids())
     second.record_value("loss", 1, 10, "first")
     assert second.take_values() == {"loss": MetricValue(1, 10)}
+
+
+@pytest.mark.parametrize("stopped_names", ["e", "ef"])
+def test_a_retry_after_a_crash_adds_only_what_has_not_left_as_cover(stopped_names):
+    def record_loss(name):
+        swarm.devices[name].call(lambda core, now: core.record_metric("loss", 2, 100, "call"))
+
+    swarm = create_fleet("abcdef")
+    for name in "abcdef":
+        record_loss(name)
+    for name in stopped_names:
+        close_peers(swarm, name)
+    # A crash also loses the sums that a peer holds for others.
+    crashed_name = next(name for name in "abcd" if not get_node(swarm, name).metrics.sums)
+    restart_peer(swarm, crashed_name)
+    swarm.run_rounds(0.5)
+    record_loss(crashed_name)
+    run_until_round(swarm, 24.1)
+    assert read_windows(swarm, "a")[6].metrics["loss"].example_count == pytest.approx(600)

@@ -89,7 +89,7 @@ class ShareNode:
         self.models = ModelExchange(self.overlay.context, self.overlay.membership, writer)
         self.upgrade = Upgrade(writer.create_upgrade_disk(), clock, self.overlay.connections, rng)
         self.metrics = MetricsState(clock, self.overlay.connections, rng, settings.metrics_window_s, self.counters)
-        self.metrics.recorder.restore_ids(self.state.metric_ids)
+        self.metrics.recorder.restore_ids(self.state.metric_ids, self.state.covered_metric_ids)
         # A new id, new settings or a new generation replace it, so other components must not keep a reference.
         self.engine = self._create_engine(is_copy=is_copied_directory(writer) or self.state.replica.is_forked)
         self.engine.steps.apply_limits(self.limits)
@@ -150,8 +150,8 @@ class ShareNode:
         self._resume_old_step()
         self._settle_steps()
         self._save_first_mix()
-        if metric_ids := self.metrics.recorder.take_sent_ids():
-            self.writer.write_record(MetricIdsSent(metric_ids), sync=True)
+        if any(metric_ids := (self.metrics.recorder.take_sent_ids(), self.metrics.recorder.take_covered_ids())):
+            self.writer.write_record(MetricIdsSent(*metric_ids), sync=True)
         if self.engine.needs_new_id:
             self._restart_engine()
         self._join_if_possible()

@@ -14,7 +14,7 @@ from pushsum.base.receipts import Receipts
 from pushsum.base.saved_clock import SavedClock
 from pushsum.codec.generations import Generation
 from pushsum.errors import CorruptDataError
-from pushsum.metrics.recorder import MAX_ENCODED_IDS_SIZE_BYTES
+from pushsum.metrics.recorder import MAX_COVERED_IDS_SIZE_BYTES, MAX_ENCODED_IDS_SIZE_BYTES
 from pushsum.results import Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.upgrade import state as upgrade_state
@@ -81,6 +81,8 @@ class ShareState:
     upgrade: UpgradeState = field(default_factory=UpgradeState)
     # The latest results of `MetricRecorder.take_sent_ids`.
     metric_ids: bytes = b""
+    # And those of `take_covered_ids`.
+    covered_metric_ids: bytes = b""
 
     @property
     def schema(self) -> TensorSchema:
@@ -166,6 +168,7 @@ class CheckpointSaved:
 @dataclass(frozen=True, slots=True)
 class MetricIdsSent:
     data: bytes
+    covered_data: bytes = b""
 
 
 @dataclass(frozen=True, slots=True)
@@ -249,7 +252,8 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
                 state.receipts.recent[update_id] = replace(settled, scale=scale, is_scale_exact=is_scale_exact)
         case CheckpointSaved(checkpoint):
             state.checkpoint = checkpoint
-        case MetricIdsSent(data):
+        case MetricIdsSent(data, covered_data):
+            state.covered_metric_ids = (state.covered_metric_ids + covered_data)[-MAX_COVERED_IDS_SIZE_BYTES:]
             state.metric_ids = (state.metric_ids + data)[-MAX_ENCODED_IDS_SIZE_BYTES:]
         case SavedContacts():
             state.contacts = record

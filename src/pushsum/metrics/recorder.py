@@ -3,6 +3,7 @@
 import contextlib
 import hashlib
 import numbers
+import struct
 from collections import OrderedDict
 from itertools import islice
 from typing import Any, SupportsFloat
@@ -21,6 +22,9 @@ ZERO_VALUE = MetricValue(0.0, 0.0)
 _MAX_ID_COUNT = 10_000
 _DIGEST_SIZE_BYTES = 8
 MAX_ENCODED_IDS_SIZE_BYTES = _MAX_ID_COUNT * _DIGEST_SIZE_BYTES
+# The digest of a call, and the fraction of its examples that has not left as cover.
+_COVERED_ROW = struct.Struct(f"<{_DIGEST_SIZE_BYTES}sd")
+MAX_COVERED_IDS_SIZE_BYTES = _MAX_ID_COUNT * _COVERED_ROW.size
 
 
 class MetricRecorder:
@@ -34,6 +38,9 @@ class MetricRecorder:
         # How many of the last ids have values that were not yet taken, and not yet sent.
         self._untaken_id_count = self._unsent_id_count = 0
         self._sent_digests: list[bytes] = []
+        # By digest, for calls of any run that have given cover, the fraction of their examples that has not left.
+        self._kept_fractions: dict[bytes, float] = {}
+        self._covered_rows: list[bytes] = []
 
     def record_value(
         self, name: str, value: SupportsFloat, example_count: SupportsFloat, metric_id: str | None = None
@@ -51,13 +58,14 @@ class MetricRecorder:
                 raise InvalidInputError(
                     f"metric_id {metric_id!r} of metric {name!r} was used for {previous}, got {added}"
                 )
-            if _compute_call_digest(name, metric_id, added) in self._earlier_digests:
+            if (digest := _compute_call_digest(name, metric_id, added)) in self._earlier_digests:
                 return
             self._recent_values[name, metric_id] = added
             self._untaken_id_count += 1
             self._unsent_id_count += 1
             if len(self._recent_values) > _MAX_ID_COUNT:
                 self._recent_values.popitem(last=False)
+            added = MetricValue(added.mean, added.example_count * self._kept_fractions.get(digest, 1.0))
         self._values[name] = combine_values(self._values.get(name, ZERO_VALUE), added)
 
     def mark_taken_values_sent(self) -> None:
@@ -65,12 +73,28 @@ class MetricRecorder:
         self._sent_digests += reversed([_compute_call_digest(*key, value) for key, value in calls])
         self._unsent_id_count = self._untaken_id_count
 
+    def scale_unsent_values(self, name: str, factor: float, *, is_taken: bool) -> None:
+        """Note that cover has left `factor` of the values of `name` that are taken, or else of the other ones."""
+        start, stop = (self._untaken_id_count, self._unsent_id_count) if is_taken else (0, self._untaken_id_count)
+        for key, value in islice(reversed(self._recent_values.items()), start, stop):
+            if key[0] == name:
+                digest = _compute_call_digest(*key, value)
+                self._kept_fractions[digest] = fraction = min(1.0, self._kept_fractions.pop(digest, 1.0) * factor)
+                self._covered_rows.append(_COVERED_ROW.pack(digest, fraction))
+        self._kept_fractions = dict(list(self._kept_fractions.items())[-_MAX_ID_COUNT:])
+
+    def take_covered_ids(self) -> bytes:
+        """Return the fractions to save before the cover leaves. After a crash, a retry adds only what was kept."""
+        data, self._covered_rows = b"".join(self._covered_rows), []
+        return data
+
     def take_sent_ids(self) -> bytes:
         """Return the ids to save before their values leave. A crash loses the others, so their retries must count."""
         data, self._sent_digests = b"".join(self._sent_digests), []
         return data
 
-    def restore_ids(self, data: bytes) -> None:
+    def restore_ids(self, data: bytes, covered_data: bytes = b"") -> None:
+        self._kept_fractions = dict(_COVERED_ROW.iter_unpack(covered_data))
         offsets = range(0, len(data), _DIGEST_SIZE_BYTES)
         self._earlier_digests = dict.fromkeys(data[offset : offset + _DIGEST_SIZE_BYTES] for offset in offsets)
 

@@ -166,10 +166,13 @@ class MetricsState:
 
     def adjust_totals(self, end_round: int, totals: dict[str, MetricTotal], sign: int) -> None:
         """Add `sign` times `totals` to those that `find_divisible_totals` returns, if it has all of their names."""
-        if not totals.keys() <= self.find_divisible_totals(end_round).keys():
+        if not totals.keys() <= (previous := self.find_divisible_totals(end_round)).keys():
             return
-        added = scale_totals(totals, Fraction(sign))
-        if end_round == self.schedule.get_open_rounds().stop:
+        added, is_open = scale_totals(totals, Fraction(sign)), end_round == self.schedule.get_open_rounds().stop
+        for name, total in totals.items():
+            factor = 1 + sign * total.example_units / max(1, previous[name].example_units)
+            self.recorder.scale_unsent_values(name, factor, is_taken=not is_open)
+        if is_open:
             self._open_corrections = add_totals(self._open_corrections, added)
         elif (entry := self.entries.get(end_round)) is not None:
             entry.content = replace(entry.content, totals=add_totals(entry.content.totals, added))
