@@ -6,7 +6,7 @@
 
 **Cause.** A directory becomes up to three entries that are right only together: its join, its updates, and the repayment of its provisional weight. The engine dropped duplicates one by one, so the original's join was combined with the backup's other two.
 
-**Fix.** A directory's announcement has a digest of its contents. Before it adds anything, a directory fetches the announcements. If a different copy has upgraded, it drops all its shares and cursors, and takes that copy's generation for its join.
+**Fix.** A directory's announcement has a digest of its contents. Before it adds anything, a directory fetches the announcements. If a different copy has upgraded, or any copy in an earlier generation, it drops all its shares and cursors, and takes that copy's generation for its join.
 It keeps only unsent updates whose indexes the other copy had not reached. Its other unpublished receipts never become final, since the two may have saved different updates under one index.
 
 ## Still open
@@ -18,4 +18,4 @@ a model, and would not help once the first copy is deleted, which is the usual e
 
 A share that two disks have is in doubt for good, so its receipts never become final. Making it final on one disk needs the other's consent, and that disk may be gone.
 
-**Test.** The rollouts `1d0bd08-7` and `1d0bd08-17`. `test_the_weight_is_exact_if_a_backup_upgrades_before_its_original` is expected to fail.
+**Test.** The rollouts `1d0bd08-7`, `1d0bd08-17` and `1d0bd08-252`. `test_the_weight_is_exact_if_a_backup_upgrades_before_its_original` is expected to fail.

@@ -124,7 +124,10 @@ class Rollout:
         target = self.masses[self.generation_number] / weight
         target += self.expected["generation_model"] if self.generation_number else 0
         self.swarm.assert_converges_to(target, to_units(weight), tensor_name="w")
-        assert self.swarm.audit_disks(self.disks[each] for each in self.swarm.devices).joined_weight == weight
+        audit = self.swarm.audit_disks(self.disks[each] for each in self.swarm.devices)
+        # Of 0.4, only the peers that a leaver has told know its join.
+        assert sum(map(self.weights.get, self.swarm.devices)) <= audit.joined_weight <= weight
+        assert audit.is_balanced and (audit.joined_weight == weight or self.is_from_release_4)
         for name in self.list_running():
             device = self.swarm.devices[name]
             for receipt in map(device.get_receipt, self.update_ids[name]):
@@ -158,7 +161,7 @@ class Rollout:
         return measure_progress(self.read_tensor(self.list_running()[0]))
 
     def upgrade_trainer(self, name):
-        if len(self.swarm.devices) == 1:
+        if is_second := len(self.swarm.devices) == 1:
             first = self.expected["peers"][self.list_running()[0]]
             before, self.merged_step_weight = measure_progress(first["estimate"]), first["seen_step_weight"]
         else:
@@ -174,7 +177,10 @@ class Rollout:
         self.merged_step_weight += max(0, gain)
         message = f"{name} has {old} and {gain} more step weight, and moved the model from {before} to {after}"
         new_weight, self.new_step_weight = self.new_step_weight, self.new_step_weight + pending_weight
-        if not new_weight:
+        if is_second and self.expected["phases"][0]["pending_id"]:
+            # That step may have been published before or after this model came.
+            assert min(before[0], old[0]) - _AGREEMENT <= after[0] <= max(before[0], old[0]) + _AGREEMENT, message
+        elif not new_weight:
             # The steppers of 0.4 have an exact average, which a sleeper is part of.
             is_averaged = (
                 self.expected["workload"] == "stepper"
@@ -196,10 +202,14 @@ class Rollout:
     def check_pending_step(self, name):
         """Check, once, the receipt of the step that `name` saved just before its upgrade, and return its weight."""
         device = self.swarm.devices[name]
-        if (update_id := self.pending_ids.pop(name, None)) is None:
+        if self.pending_ids[name] is None:
             return 0
-        receipt = device.get_receipt(update_id)
-        assert device.call(lambda core, now: core.has_mixed(receipt.update_index, now)), f"{receipt} is not published"
+        receipt = device.get_receipt(self.pending_ids[name])
+        if not device.call(lambda core, now: core.has_mixed(receipt.update_index, now)):
+            # It waits for the directory of the old owner that may have it.
+            assert self.expected["workload"] == "stepper" and len(self.swarm.devices) < len(self.pending_ids), receipt
+            return 0
+        self.pending_ids[name] = None
         has_moved = measure_progress(self.read_tensor(name))[2] > _AGREEMENT
         assert has_moved or not (receipt.scale and receipt.is_scale_exact), f"{receipt} has not moved the model"
         is_step = self.expected["workload"] == "trainer" or not self.is_from_release_4

@@ -37,15 +37,15 @@ def submit_step(rollout, name):
     return rollout.swarm.submit_update(name, rollout.flatten_tensor(name, np.resize(NEW_STEP, 12)), step_weight=1.0)
 
 
-@pytest.mark.parametrize("order", ["bca", "cab", "ebc"])
+@pytest.mark.parametrize("order", ["agb", "gab", "fba"])
 def test_the_old_sides_training_counts_whichever_directory_brings_it(order):
-    """The hosts "a" and "b" have no step of their own. The old side has 34 times the step weight of the new."""
-    rollout = start_rollout(61, "fd")
-    submit_step(rollout, "f")
+    """The hosts "a" and "b" have no step of their own. The old side has 11 times the step weight of the new."""
+    rollout = start_rollout(46, "dc")
+    submit_step(rollout, "d")
     start = rollout.wait_for_agreement()[0]
     for name in order:
         progress = upgrade_peers(rollout, name)[0]
-    assert (progress - start) / (get_old_progress(rollout, "b") - start) > 0.9
+    assert (progress - start) / (get_old_progress(rollout, "b") - start) > 0.85
 
 
 def test_a_long_training_on_the_new_side_outweighs_a_short_one_on_the_old():

@@ -268,7 +268,7 @@ class LeaversMerged:
 
 @dataclass(frozen=True, slots=True)
 class DirectorySuperseded:
-    """A different copy of the old directory has upgraded before, and has the updates up to `update_count`."""
+    """Another copy of the old directory has upgraded before, and has the updates up to `update_count`."""
 
     update_count: int
 

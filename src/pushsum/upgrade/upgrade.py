@@ -216,7 +216,9 @@ class Upgrade:
         if notice is None or directory.join_blob_name not in self._state.shares:
             return
         self._disk.write(OldStepSettled(is_unknown=True), True)
-        if notice.digest != directory.digest:
+        # A later generation has the other copy's weight under other entry ids.
+        has_switched = not self._state.shares[directory.join_blob_name].stripe_count
+        if notice.digest != directory.digest or has_switched:
             update_count = notice.update_count if notice.digest else directory.update_count
             self._disk.write(DirectorySuperseded(update_count), True)
             replica = self._disk.replica
