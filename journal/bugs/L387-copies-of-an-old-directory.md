@@ -8,6 +8,7 @@
 
 **Fix.** A directory's announcement has a digest of its contents. Before it adds anything, a directory fetches the announcements. If a different copy has upgraded, or any copy in an earlier generation, it drops all its shares and cursors, and takes that copy's generation for its join.
 It keeps only unsent updates whose indexes the other copy had not reached. Its other unpublished receipts never become final, since the two may have saved different updates under one index.
+If it learns of the other copy only later, as when its first neighbor is new, it still repays no weight that the other has not announced.
 
 ## Still open
 

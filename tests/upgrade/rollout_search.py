@@ -23,6 +23,7 @@ import numpy as np
 from pushsum.base.weights import to_units
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.store import read_state
+from pushsum.testing.simulator.scaling import override_sizes
 from tests.storage.support import load_archive
 from tests.upgrade.support import UpgradedSwarm
 
@@ -56,7 +57,8 @@ class Rollout:
         return self.swarm.devices[name].get_estimate().tensors["w"]
 
     def read_schema(self):
-        return read_state(next(iter(self.disks.values())), SHARE_FORMAT).schema
+        with override_sizes(STRIPE_COUNT):
+            return read_state(next(iter(self.disks.values())), SHARE_FORMAT).schema
 
     def flatten_tensor(self, name, values):
         schema = self.swarm.devices[name].state.schema

@@ -95,6 +95,7 @@ def test_a_newer_old_model_does_not_make_a_saved_step_stale():
 def test_an_unsent_step_counts_as_its_receipt_says(has_later_step):
     rollout = start_rollout(31, "ab")
     device = rollout.swarm.start_peer("g", rollout.disks["g"])
+    assert device.get_status().mixed_update_index == 0
     later = has_later_step and submit_step(rollout, "g")
     assert not device.get_receipt(rollout.pending_ids["g"]).is_scale_exact
     progress = rollout.wait_for_agreement()
@@ -131,6 +132,23 @@ def test_a_step_that_an_old_owner_had_not_published_has_no_exact_scale():
     receipt = device.get_receipt(next(reversed(device.state.receipts.recent)))
     assert not (receipt.is_scale_exact or receipt.is_final)
     assert device.call(lambda core, now: core.has_mixed(receipt.update_index, now))
+
+
+def test_a_backup_that_first_meets_only_a_new_peer_takes_back_no_weight():
+    rollout = Rollout(DIRECTORY / "1d0bd08-17.txz")
+    swarm, key = rollout.swarm, next(each for each in rollout.disks if each.endswith("backup"))
+    backup = rollout.disks.pop(key)
+    upgrade_peers(rollout, rollout.disks)
+    swarm.run_rounds(10)
+    schema = rollout.read_schema()
+    swarm.network.set_partition(["host0", "host1"])
+    swarm.add_new_peer("host0", np.ones(schema.size), schema)
+    device = swarm.start_peer("host1", backup)
+    assert any(each.is_repayment for each in device.state.upgrade.shares.values())
+    assert swarm.run_rounds(1, lambda: device.state.replica.logs[0].entries)
+    swarm.network.set_partition([])
+    swarm.run_rounds(40)
+    assert device.state.replica.get_weight_units(0) == to_units(sum(rollout.weights.values()) + 1)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L387: the first copy of an old directory counts")

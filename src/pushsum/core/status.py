@@ -60,8 +60,9 @@ def build_status(node: ShareNode) -> Status:
     connections, weight = overlay.connections, to_float(state.joined_weight)
     totals, join_count = state.replica.join_totals, len(state.replica.joins)
     joined_weight = to_float(sum(totals.weight_units_by_generation.values()))
-    published_index = engine.find_published_index(state.receipts.count)
-    released_index = engine.steps.find_released_index(state.receipts.count)
+    update_count = node.upgrade.count_passed_updates()
+    published_index = min(update_count, engine.find_published_index(update_count))
+    released_index = min(update_count, engine.steps.find_released_index(update_count))
     return Status(
         peer_id=format_peer_id(state.replica.peer_id),
         address=overlay.address,

@@ -119,6 +119,15 @@ class Upgrade:
         holder_ids = directory.holder_ids if update_index > directory.published_count else ()
         return any(self._is_holder_missing(directory, each) for each in set(holder_ids) - _PSEUDO_HOLDER_IDS)
 
+    def count_passed_updates(self) -> int:
+        """Return the index up to which this disk's updates have been passed to the engine."""
+        if (directory := self._state.directory) is not None:
+            if (join := self._state.shares.get(directory.join_blob_name)) and join.update_indexes:
+                return 0
+            if directory.step is not None:
+                return directory.step.update_index - 1
+        return self._disk.receipts.count
+
     def is_update_unknown(self, update_index: int) -> bool:
         """Return whether no disk will ever show that all of that update counts."""
         indexes = self._state.directory.unknown_indexes if self._state.directory else None
@@ -279,7 +288,7 @@ class Upgrade:
             self._has_changed = True
             return
         for name, share in list(self._state.shares.items()):
-            if (verdict := verdicts.judge_share(self._state, share, self._generation_number)) is not Verdict.OPEN:
+            if (verdict := self._judge_share(share)) is not Verdict.OPEN:
                 if verdict is Verdict.DUE and not self._add_entry(engine, share):
                     continue
                 self._disk.write(ShareSettled(name, verdict is Verdict.DUE, self._generation_number), True)
@@ -289,6 +298,18 @@ class Upgrade:
             for share in corrections:
                 if not all(map(partial(self._has_entry, share.entry_id), range(len(self._disk.replica.stripes)))):
                     self._add_entry(engine, share)
+
+    def _judge_share(self, share: OpenShare) -> Verdict:
+        """A copy that `_check_for_copy` has missed must not take back weight that its original never added."""
+        if (
+            share.is_repayment
+            and (directory := self._state.directory)
+            and share.entry_id.author_id == directory.author_id
+        ):
+            notice = self._state.weights.get(directory.source_id)
+            if notice is not None and notice.surplus_units != share.weight_units:
+                return Verdict.CREDITED
+        return verdicts.judge_share(self._state, share, self._generation_number)
 
     def _has_entry(self, entry_id: EntryId, stripe_index: int) -> bool:
         replica = self._disk.replica
