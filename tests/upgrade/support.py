@@ -64,7 +64,7 @@ class UpgradedSwarm:
         target = Target(size)
         target.add_generation(np.zeros(size))
         environment = Environment(
-            self._world, target, None, SnapshotPolicy(), self.stripe_count, CHUNK_SIZE_BYTES, lambda device: None
+            self._world, target, None, None, SnapshotPolicy(), self.stripe_count, CHUNK_SIZE_BYTES, lambda device: None
         )
         history = History(name, Client(0, np.zeros(size), 1.0), has_joined=True)
         device = self.devices[name] = Device(environment, NodeConfig(host, tuple(seeds), is_dial_only), disk, history)
