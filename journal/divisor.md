@@ -28,9 +28,9 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 | Option | Problem |
 |---|---|
 | Announcements last until their step is published, with no history | A finished author still leaves the divisor: 81 seeds overshoot. |
-| The base is the branch at the time of the save | It misses the blocks during training: 22 seeds. |
+| The base is the branch at the time of the save | It misses the blocks during training: 23 seeds. |
 | Trainers only announce themselves again to a new owner | One that is paused cannot: 9 seeds. |
-| The owner alone scales a block down for steps that are heavier than announced | The heavy step then takes its share from other steps of its block: 14 of 6,000 seeds. |
+| The owner alone scales a block down for steps that are heavier than announced | The heavy step then takes its share from other steps of its block: 13 of 6,000 seeds. |
 | A finished author stays in the owner's table | The table is lost in a failover, and the owner would need each trainer's base. |
 | A silent trainer counts in every block for K rounds | With churn of 100% an hour, every step would be 11% shorter. With short jobs that are killed, more. |
 | Each base has a budget of 1, which its steps use up | A block has one divisor, so one late step would cancel the 20,000 others in it. |
@@ -40,7 +40,7 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 ## Wrong guesses
 
 - **The table can travel with the request for a transfer.** Jobs end together, and their withdrawals then arrived between that request and the transfer. It now follows the reply.
-- **The model's first version found no flaw, so there is none.** In 20,000 seeds, 3 overshot by up to 33%. Each had a step that was heavier than announced, and whose author had not yet seen the first block. See the limits.
+- **The model's first version found no flaw, so there is none.** In 20,000 seeds, 3 overshot by up to 33%. Each had a step that was heavier than announced, and whose author had not yet seen the first block. See the limits. The model now gives such a step a block of its own, and passes those 20,000 seeds.
 
 ## Limits
 
