@@ -6,12 +6,13 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import TypeVar
 
+from pushsum.accounts.records import BlockApplied
 from pushsum.base.arrays import Buffer
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.base.phases import FINAL_PHASES, Throttle
 from pushsum.core import writer
 from pushsum.core.share_core import ShareCore
-from pushsum.core.state import ShareRecord, ShareState
+from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StepQueueFullError, StorageError
 from pushsum.fleet.signed_settings import SignedSettings, decode_settings
 from pushsum.overlay.effects import Archive, Effects
@@ -294,6 +295,9 @@ class Device:
         self._has_unchecked_records |= bool(effects.records)
         if self._store is not None:
             self._store.save(effects, state)
+        for change in (each.record for each in effects.records if isinstance(each, ReplicaChanged)):
+            if self._oracle is not None and isinstance(change, BlockApplied) and change.is_own:
+                self._oracle.record_own_block(self.history, state.generation_number, change)
         self.config.host.counters["syncs"] += effects.must_sync
 
     def observe_send(self, message: Message) -> None:

@@ -65,6 +65,8 @@ _MARKER_COUNT = 128
 # The markers of a seed that trains, and how many of them it uses before healing. Full batches need the rest.
 _STEP_MARKER_COUNT, _MAX_USED_STEP_MARKER_COUNT = 320, 160
 _TRAINER_COUNTS = (2, 3, 4, 4, 5, 6, 6, 8, 10)
+# From 32 trainers on, steps need a full batch, which the survivors of a schedule may lack.
+_MAX_SCHEDULED_TRAINER_COUNT = 20
 # That of a fleet in which most members sleep.
 _FLEET_PEER_COUNT, _FLEET_PROBABILITY = 16, 0.12
 # At this scale, a model with the large tensor occupies a link as one of 2M parameters does.
@@ -115,7 +117,8 @@ def run_seed(
             if schedule_name is not None:
                 swarm.scheduler.log_event("swarm", "schedule", schedule_name)
                 faults.counts[schedule_name] += 1
-                _add_peers(swarm, rng.choice(SCHEDULES[schedule_name].peer_counts))
+                peer_count = rng.choice(SCHEDULES[schedule_name].peer_counts)
+                _add_peers(swarm, min(peer_count, _MAX_SCHEDULED_TRAINER_COUNT) if has_steps else peer_count)
                 SCHEDULES[schedule_name].run(swarm, faults)
             elif has_steps:
                 _run_training(swarm, faults, rng, fault_names, has_full_batches=has_full_batches)
@@ -124,7 +127,7 @@ def run_seed(
             _check_recovery_from_faults(swarm, faults)
     except PromiseViolationError as violation:
         swarm.scheduler.log_event("VIOLATION", violation)
-        if _is_reported_fork(swarm, faults, violation):
+        if _is_caused_by_fork(swarm, faults, violation):
             faults.counts["limit_account_forked_by_snapshot_restore"] += 1
         else:
             failures[violation.promise] = f"at {swarm.scheduler.now:.4f} s: {violation}"
@@ -407,10 +410,7 @@ def _check_long_partition(swarm: Swarm, sides: list[list[str]], listeners: set[s
     swarm.network.heal()
 
 
-def _is_reported_fork(swarm: Swarm, faults: FaultSchedule, violation: PromiseViolationError) -> bool:
-    """Return whether replicas have diverged after an undetectable restore, and a peer reports the forked account."""
+def _is_caused_by_fork(swarm: Swarm, faults: FaultSchedule, violation: PromiseViolationError) -> bool:
+    """Return whether replicas have diverged after an undetectable restore has made an owner rewrite its account."""
     has_diverged = isinstance(violation, NotConvergedError) or violation.promise in ("staleness", "final")
-    if not (has_diverged and faults.counts["snapshot_restore"]):
-        return False
-    statuses = [device.get_status() for device in swarm.list_running()]
-    return any(each.counters.get("account_forks") for each in statuses if each is not None)
+    return bool(has_diverged and faults.counts["snapshot_restore"] and swarm.oracle and swarm.oracle.has_forked_account)

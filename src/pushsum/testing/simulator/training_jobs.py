@@ -158,7 +158,7 @@ class TrainingJobs:
         self._faults.sleeping.add(device)
         if not device.is_handing_over:
             device.hand_over(is_permanent=False)
-        yield from _wait_until(lambda: device.node is None, rng.choice((0.3, *[_MAX_SUSPEND_ROUNDS] * 7)))
+        yield from _wait_until(lambda: device.node is None, rng.choice((0, 0.3, *[_MAX_SUSPEND_ROUNDS] * 8)))
         if device.node is not None and device.history.is_live:
             device.cancel_handover()
             device.close()
