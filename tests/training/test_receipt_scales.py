@@ -3,19 +3,17 @@
 import pytest
 
 from pushsum.accounts import author_divisors
-from pushsum.replication import recent_blocks
 from tests.protocol.faults import record_messages
 from tests.protocol.support import list_owners, wait_until
 from tests.training.fleet import DENSE_DELTAS, PHONE_WEIGHT
 
 
 @pytest.mark.parametrize("mixing", ["auto"])
-@pytest.mark.parametrize(("later_step_count", "is_block_kept"), [(0, True), (6, True), (6, False)])
+@pytest.mark.parametrize(("later_step_count", "is_divisor_kept"), [(0, True), (6, True), (6, False)])
 def test_the_scale_of_a_step_is_right_if_its_author_misses_later_blocks(
-    create_fleet, monkeypatch, later_step_count, is_block_kept
+    create_fleet, monkeypatch, later_step_count, is_divisor_kept
 ):
-    if not is_block_kept:
-        monkeypatch.setattr(recent_blocks, "_MAX_MANIFESTS_SIZE_BYTES", 0)
+    if not is_divisor_kept:
         monkeypatch.setattr(author_divisors, "_MAX_VALUE_COUNT", 1)
     fleet = create_fleet(phone_count=4, min_cohort_count=1)
     swarm = fleet.swarm
@@ -39,7 +37,7 @@ def test_the_scale_of_a_step_is_right_if_its_author_misses_later_blocks(
     wait_until(swarm, lambda: device.node.core.get_receipt(update_id).is_final)
     weight_fraction = PHONE_WEIGHT / (4 * PHONE_WEIGHT + 1)
     scale = device.node.core.get_receipt(update_id).scale
-    assert device.node.core.get_receipt(update_id).is_scale_exact == is_block_kept
-    assert not is_block_kept or weight_fraction * scale == pytest.approx(
+    assert device.node.core.get_receipt(update_id).is_scale_exact == is_divisor_kept
+    assert not is_divisor_kept or weight_fraction * scale == pytest.approx(
         fleet.get_estimate() @ DENSE_DELTAS[1], rel=1e-2
     )

@@ -1,16 +1,13 @@
 """The latest blocks of one stripe, from which a neighbor that is slightly behind catches up."""
 
-from collections.abc import Sequence
 from typing import Generic, TypeVar
 
 from pushsum.accounts.account import Block
-from pushsum.accounts.branches import BranchHeader, StepBlock
-from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.branches import StepBlock
 from pushsum.accounts.sums import Heights, Lane
 
 B = TypeVar("B", Block, StepBlock)
 _MAX_BLOCK_COUNT = 64
-_MAX_MANIFESTS_SIZE_BYTES = 2**20
 
 
 class RecentBlocks(Generic[B]):
@@ -25,27 +22,6 @@ class RecentBlocks(Generic[B]):
         blocks[key] = block, data
         while len(blocks) > _MAX_BLOCK_COUNT or sum(len(each) for _, each in blocks.values()) > max_size_bytes:
             del blocks[next(iter(blocks))]
-
-
-class RecentDivisors:
-    """The divisors of the latest step blocks. An author that gets a whole branch needs them for its receipts."""
-
-    def __init__(self) -> None:
-        # For each block, oldest first: the steps before it, and its branch.
-        self._blocks: list[tuple[Manifest, BranchHeader]] = []
-
-    def add_block(self, previous: Manifest, header: BranchHeader) -> None:
-        count = min(_MAX_BLOCK_COUNT, 1 + _MAX_MANIFESTS_SIZE_BYTES // max(1, len(header.manifest.data)))
-        self._blocks = [*self._blocks, (previous, header)][-count:]
-
-    def find_divisor(self, author_id: int, stop: int, branches: Sequence[BranchHeader]) -> float | None:
-        """Return the divisor of the block of `branches` that has added the whole step that ends at `stop`."""
-        step = author_id, stop - 1, stop
-        for previous, header in self._blocks:
-            is_added = header.manifest.count_labels(*step) and not previous.touched.count_labels(*step)
-            if is_added and any(each.has_block(header.head.chain_id, header.head.height) for each in branches):
-                return header.divisor
-        return None
 
 
 def drop_joined_models(recent: RecentBlocks[Block]) -> None:

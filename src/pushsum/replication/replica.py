@@ -245,10 +245,9 @@ class Replica:
         if not self._requested.heads:
             self._cache_shared_models()
         digest = self._compute_origin_digest() if missing.heads and not self.progress.branches else 0
-        steps = {each.stop: each.author_id for each in self._context.state.step_logs[self._stripe.index].entries}
         is_slow, needs_small_reply = self._downlink.is_slow(), self._expects_direct_source(source)
         request = CatchUpRequest(
-            self._stripe.index, self.version, missing, self._has_fork, digest, is_slow, needs_small_reply, steps
+            self._stripe.index, self.version, missing, self._has_fork, digest, is_slow, needs_small_reply
         )
         self._call, self._has_fork = self._context.calls.start_call(source.contact, request), False
 
@@ -322,7 +321,7 @@ class Replica:
         for branch in reply.branches:
             data = next(remaining)
             if self.progress.find_unreached({branch.head.chain_id: branch.head.height}):
-                self._context.save_record(BranchInstalled(self._stripe.index, branch, data, reply.divisors))
+                self._context.save_record(BranchInstalled(self._stripe.index, branch, data))
                 self._release_joined_models()
                 self._context.counters["branches_received"] += 1
         for block in reply.blocks:
@@ -371,8 +370,6 @@ class Replica:
         self._server.recent_blocks.add_block((block.head.account_id, block.head.height), block, data)
 
     def _save_step_block(self, block: StepBlock, data: bytes, *, is_own: bool = False) -> None:
-        previous = self.progress.manifest
         self._context.save_record(StepBlockApplied(self._stripe.index, block, data, is_own))
-        self._server.recent_divisors.add_block(previous, self.progress.branches[block.head.chain_id].header)
         self._server.recent_step_blocks.add_block((block.head.chain_id, block.head.height), block, data)
         self._release_joined_models()

@@ -1,15 +1,13 @@
 """Answers the catch-up requests for one stripe: with recent blocks if they suffice, and otherwise with whole states."""
 
 import math
-from itertools import islice
 
 from pushsum.accounts.account import Account, Block, Head
-from pushsum.accounts.branches import Branch, BranchHead, BranchHeader, StepBlock
-from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
+from pushsum.accounts.branches import Branch, BranchHead, StepBlock
 from pushsum.accounts.sums import Heights, Lane
 from pushsum.accounts.value_grid import encode_branch_values, estimate_branch_size_bytes
 from pushsum.replication.link import Uplink
-from pushsum.replication.recent_blocks import RecentBlocks, RecentDivisors, find_account_blocks, find_step_blocks
+from pushsum.replication.recent_blocks import RecentBlocks, find_account_blocks, find_step_blocks
 from pushsum.roster.context import Context
 from pushsum.rpc.cache import ExpiringCache
 from pushsum.rpc.calls import Request
@@ -31,7 +29,6 @@ class ReplicaServer:
         self._stripe = stripe = context.state.stripes[stripe_index]
         self.recent_blocks = RecentBlocks[Block](_ACCOUNT_BYTES_PER_VALUE * stripe.size)
         self.recent_step_blocks = RecentBlocks[StepBlock](estimate_branch_size_bytes(context.state.schema, stripe))
-        self.recent_divisors = RecentDivisors()
         # The first branch, if this run has built it from its own model.
         self.origin: Origin | None = None
         # The flag is whether the stripe has a branch, which removes the joined models from an account.
@@ -58,7 +55,6 @@ class ReplicaServer:
             tuple(block for block, _ in blocks),
             tuple(each.build_header() for each in accounts),
             origin if step_blocks else None,
-            self._find_divisors(body, [each.header for each in branches]),
             has_rivals,
         )
         request.send_reply(reply, payloads)
@@ -68,13 +64,6 @@ class ReplicaServer:
     def advance(self) -> None:
         self._uplink.advance()
         self._encodings.remove_expired(self._context.clock.now)
-
-    def _find_divisors(self, body: CatchUpRequest, branches: list[BranchHeader]) -> dict[int, float]:
-        steps = islice(body.pending_steps.items(), MAX_PENDING_STEP_COUNT) if branches else ()
-        divisors = (
-            (stop, self.recent_divisors.find_divisor(author_id, stop, branches)) for stop, author_id in steps if stop
-        )
-        return {stop: divisor for stop, divisor in divisors if divisor is not None}
 
     def _encode_state(self, state: Account | Branch) -> list[bytes]:
         clock, bounds = self._context.clock, self._stripe.bounds

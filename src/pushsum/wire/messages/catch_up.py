@@ -1,10 +1,9 @@
 """The calls with which a replica fetches what it lacks."""
 
-from dataclasses import dataclass, field
+from dataclasses import dataclass
 
 from pushsum.accounts.account import AccountHeader, Block
-from pushsum.accounts.author_log import Label
-from pushsum.accounts.branches import BranchHeader, Divisor, StepBlock
+from pushsum.accounts.branches import BranchHeader, StepBlock
 from pushsum.accounts.sums import Identifier
 from pushsum.accounts.version import Version
 from pushsum.base.constraints import StripeIndex
@@ -23,8 +22,6 @@ class CatchUpRequest:
     is_slow: bool = False
     # Whether the sender expects a cheaper source for a large reply, which is then refused.
     needs_small_reply: bool = False
-    # By stop, the author of each of the sender's unpublished steps.
-    pending_steps: dict[Label, Identifier] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,7 +43,5 @@ class CatchUpReply:
     accounts: tuple[AccountHeader, ...]
     # The parent of the first of `step_blocks`, if the request had its digest.
     origin: Origin | None = None
-    # For those of the request's `pending_steps` that a recent block of `branches` has added, the divisor of that.
-    divisors: dict[Label, Divisor] = field(default_factory=dict)
     # Whether `accounts` are rivals, which the sender does not count.
     has_rivals: bool = False
