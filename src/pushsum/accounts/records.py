@@ -208,12 +208,6 @@ class SparseUploadSent:
 
 
 @dataclass(frozen=True, slots=True)
-class StepErrorSaved:
-    stripe_index: int
-    data: bytes
-
-
-@dataclass(frozen=True, slots=True)
 class StepLent:
     """The oldest step goes to a batch of slow trainers."""
 
@@ -318,7 +312,6 @@ ReplicaRecord = (
     | SparseUploadSent
     | ForkPointsKept
     | RivalInstalled
-    | StepErrorSaved
 )
 
 
@@ -384,8 +377,6 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             replace_peer_id(
                 state, peer_id, first_label, drops_remainder=drops_remainder, move_account_id=move_account_id
             )
-        case StepErrorSaved(index, data):
-            state.step_logs[index] = replace(state.step_logs[index], rounding_error=data)
         case MoveDecided():
             state.move = None
         case GenerationStarted(number, schema, model):

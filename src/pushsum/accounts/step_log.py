@@ -127,8 +127,6 @@ class StepLog:
     lent_rows: Array = field(default_factory=create_zero_mass)
     # The `StepBase.step_count` of the last steps that have added to `remainder`.
     remainder_step_count: int = 0
-    # From `error_feedback.encode_error`.
-    rounding_error: bytes = b""
 
     def add_entry(self, entry: StepEntry) -> "StepLog":
         entries = *self.entries, replace(entry, start=self.issued_label)

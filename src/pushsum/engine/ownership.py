@@ -17,16 +17,7 @@ from weakref import ref
 
 from pushsum.accounts.account import AccountSet, Block, Head
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.sums import (
-    RESUMED_ACCOUNT_ID,
-    Heights,
-    Lane,
-    Sum,
-    add_masses,
-    decode_mass,
-    encode_mass,
-    encode_values,
-)
+from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.accounts.version import Version
 from pushsum.aggregation.author import is_outdated_join
 from pushsum.aggregation.collector import Collector, OpenCollection
@@ -35,7 +26,6 @@ from pushsum.base import tuning
 from pushsum.base.contacts import Contact
 from pushsum.engine.own_blocks import OwnBlocks
 from pushsum.engine.remainders import RemainderKeeper
-from pushsum.progress.error_feedback import encode_error
 from pushsum.progress.step_writer import StepWriter
 from pushsum.progress.trainer_table import TrainerTable
 from pushsum.replication.replica import Replica
@@ -168,9 +158,6 @@ class Ownership:
         term.step_writer.handle_offer(offer if has_base else replace(offer, manifest=Manifest()))
 
     def handle_trainer_list(self, request: Request[CallBody], body: TrainerList) -> None:
-        if request.payloads:
-            error = decode_mass(request.payloads[0], self._stripe.bounds)
-            self._trainers.block_error = add_masses(self._trainers.block_error, error)
         self._trainers.merge_pending(body.data, self._context.connections.timeouts.request_s)
         request.send_reply(Confirmation())
 
@@ -488,10 +475,7 @@ class Ownership:
             for account_id in self.owned_ids:
                 self._write_block(account_id, owner_id=call.contact.peer_id)
                 self._context.counters["accounts_transferred"] += 1
-            trainers, error = self._trainers.encode_pending(self._replica.progress), self._trainers.block_error
-            if trainers or len(error):
-                payloads = [encode_error(self._context, error, self._stripe.bounds)] if len(error) else []
-                self._context.calls.start_call(call.contact, TrainerList(self._stripe.index, trainers), payloads)
-                self._trainers.block_error = error[:0]
+            if trainers := self._trainers.encode_pending(self._replica.progress):
+                self._context.calls.start_call(call.contact, TrainerList(self._stripe.index, trainers))
             self._trainers.clear()
             self._neighbors.add_partner(call.contact)

@@ -23,7 +23,6 @@ from pushsum.codec.masked_sums import measure_extent
 from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
 from pushsum.progress.activity import Activity, Announcer
-from pushsum.progress.error_feedback import AuthorError
 from pushsum.progress.step_compression import draw_row_counts, encode_levels, predict_sparse_rms, project_upload
 from pushsum.progress.step_staleness import (
     counts_in_any_stripe,
@@ -75,7 +74,6 @@ class StepAuthor:
         self._activity = activity
         self._stripe = context.state.stripes[stripe_index]
         self._announcer = Announcer(context, activity, stripe_index)
-        self.error = AuthorError(context, stripe_index)
         self._is_slow = False
         # Those of the last step, if this run has saved it and prepared no upload since.
         self._unsent_indexes: IndexRange | None = None
@@ -148,8 +146,6 @@ class StepAuthor:
             rms=upload_rms,
             base=base,
         )
-        if upload_rms:
-            self.error.saving_errors[stop] = (mass - decode_mass(data, bounds)).astype(np.float32)
         context.save_record(StepSaved(index, entry, has_remainder))
         self._unsent_indexes = indexes
 
@@ -157,7 +153,6 @@ class StepAuthor:
         """Return the offer to send now, if any."""
         context, route = self._context, self._tracker.route
         self._drop_unusable_steps()
-        self.error.settle_upload()
         stripe_state = self._replica.progress.step_block_count, route is None and self._replica.synced_at is not None
         if stripe_state != self._stripe_state:
             self._stripe_state, self._unchanged_since = stripe_state, context.clock.local_time
@@ -264,10 +259,7 @@ class StepAuthor:
             rms = predict_sparse_rms(self._context.state, self._stripe.index, rms)
             if len(self.log.remainder):
                 mass += self.log.remainder * np.float64(compute_remainder_factor(self.log, projection.divisor))
-        total = mass if projection.divisor else self.error.add_error(mass)
-        upload = project_upload(projector, total, np.array(rms), grid_steps, extent, rng)
-        if upload is not None and not projection.divisor:
-            self.error.record_upload(entries, mass - projector.expand_mass(upload[0]))
+        upload = project_upload(projector, mass, np.array(rms), grid_steps, extent, rng)
         if upload is None or row_counts is None:
             return upload
         return np.concatenate([upload[0], row_counts[0]]), upload[1] + row_counts[1]

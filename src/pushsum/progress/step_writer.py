@@ -4,8 +4,6 @@ import math
 from collections.abc import Sequence
 from dataclasses import replace
 
-import numpy as np
-
 from pushsum.accounts.branches import BranchHead, StepBlock
 from pushsum.accounts.cohorts import Cohort, find_peak_weight
 from pushsum.accounts.origins import BranchOrigin, Sketch
@@ -15,14 +13,12 @@ from pushsum.aggregation.collector import Collector, OpenCollection
 from pushsum.aggregation.plan import separate_slow_offers
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
-from pushsum.codec.exact import round_to_grid
-from pushsum.compression.projection import Projection, get_projector
+from pushsum.compression.projection import Projection
 from pushsum.progress.divisor import compute_divisor
 from pushsum.progress.step_compression import plan_projection, round_block
 from pushsum.progress.trainer_table import Participants, TrainerTable
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
-from pushsum.tensors.arithmetic import compute_rms
 from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.offers import EntryOffer
 
@@ -198,19 +194,6 @@ class StepWriter(Collector):
         chain_id, height = (previous.chain_id, previous.height) if previous else (context.rng.getrandbits(63), 0)
         head, parents = BranchHead(chain_id, height + 1, writer_id), self._replica.progress.heads
         mass, values, bounds = total.mass, total.mass, context.state.stripes[self._stripe_index].bounds
-        previous, error = self._replica.progress.merged, self._trainers.block_error
-        has_feedback = len(mass) and previous is not None and not (projection and projection.divisor)
-        if has_feedback and projection is not None:
-            projector = get_projector(context.state.schema, context.state.stripes[self._stripe_index], projection)
-            target = previous.values + projector.expand_mass(mass) / divisor + (error if len(error) else 0.0)
-            if len(error):
-                is_compressed = np.repeat(projector.layout.is_compressible, np.diff(projector.bounds))
-                mass = mass + projector.project_mass(error * divisor) * is_compressed
-        elif has_feedback:
-            target = previous.values + mass / divisor + (error if len(error) else 0.0)
-            if len(error):
-                steps = compute_rms(error * divisor, bounds) * 2.0**-8
-                mass = values = mass + round_to_grid(error * divisor, bounds, steps, context.rng)
         if projection is not None and len(mass):
             projector, values = round_block(context.state, self._stripe_index, projection, mass, context.rng)
             projection, bounds, mass = projector.projection, projector.bounds, projector.expand_mass(values)
@@ -221,5 +204,3 @@ class StepWriter(Collector):
         if not self._replica.progress.manifest:
             block = replace(block, model_sketch=tuple(map(self._sketch_origin, range(len(context.state.stripes)))))
         self._replica.save_own_step_block(block, encode_mass(values, bounds))
-        if has_feedback:
-            self._trainers.block_error = target - self._replica.progress.merged.values

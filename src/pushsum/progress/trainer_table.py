@@ -64,8 +64,6 @@ class Participants:
 class TrainerTable:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        # What rounding has left of the stripe's blocks. It passes from owner to owner.
-        self.block_error = np.zeros(0)
         # By peer id.
         self._trainers: dict[int, Trainer] = {}
 
