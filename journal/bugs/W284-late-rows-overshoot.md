@@ -49,5 +49,12 @@ The final losses do not fall further, because 400 other rows have noise in every
 With seeds 1 and 2, round 60 had 86.26 and 84.34 before, and 86.27 and 84.29 after. So the perplexity is equal, for 10% more bytes.
 In one run of 32 real peers for 20 rounds, each sent 1.25 MB a round after round 4, at 0.9 updates a round.
 
+**Short jobs: a failed attempt.** Whenever others' blocks moved the model, a phone removed from each row of its remainder the part that they had already made.
+The largest value over the optimum fell only from 5.0 to 4.1, against 1.1 with `all`, and two tests that each row counts once failed.
+
+No rule can have all three of these: each row counts once, no row overshoots, and a job ends with unsent rows. Let a phone sleep with a whole correction of a row. The next phone starts from an estimate without it,
+and makes the same correction, so together they are twice the optimum. Either one is discarded, or the first phone sends all its rows before it sleeps.
+A large fleet has a job that ends in every round, and a batch shares its rows, so every block would then have all rows. That is `step_rows=all`, the default.
+
 **Tests.** `test_rare_rows_that_all_trainers_start_to_push_do_not_overshoot`, `test_rows_that_all_trainers_start_to_change_are_in_every_later_block`,
 `test_the_remainder_of_a_trainer_that_has_stopped_is_dropped`.

@@ -363,7 +363,8 @@ def test_a_row_of_one_trainer_does_not_overshoot_when_its_part_of_the_divisor_gr
 
 
 @pytest.mark.parametrize(
-    "step_rows", ["all", pytest.param("sparse", marks=pytest.mark.xfail(strict=True, reason="W284"))]
+    "step_rows",
+    ["all", pytest.param("sparse", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W284"))],
 )
 def test_rows_do_not_overshoot_while_trainers_take_turns_in_short_jobs(step_rows):
     """Each job has two steps, which take random rows to 1. The other trainers are in no divisor meanwhile."""

@@ -31,3 +31,36 @@ def test_the_relative_error_of_a_step_does_not_depend_on_its_scale(scale):
     training = Training(3, step_rows="all")
     training.train(1, scale=scale)
     assert measure_error(training, MATRIX) < 0.4
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W422: rounding errors are not carried forward")
+@pytest.mark.parametrize("compress", [True, False])
+def test_the_estimate_is_the_sum_of_all_steps_once_training_stops(compress):
+    """The steps of two trainers cancel, which matters only for the finer rounding of uncompressed ones."""
+    training = Training(3, step_rows="all")
+    common = training.rng.standard_normal(SCHEMA.size, np.float32)
+    for node, factor in zip(training.nodes, (10, -10, 0), strict=True):
+        delta = training.rng.standard_normal(SCHEMA.size, np.float32) + factor * common
+        training.save_step(node, delta, compress=compress)
+    training.swarm.run_rounds(60)
+    assert measure_error(training, TABLE) < 1e-3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W423: the rotation spreads the noise over all values")
+def test_a_compressed_step_leaves_pruned_weights_unchanged():
+    training = Training(3, step_rows="all")
+    delta = training.rng.standard_normal(SCHEMA.size, np.float32)
+    delta[::2] = 0
+    assert not publish_steps(training, delta, 1)[MATRIX][::2].any()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W423: only its name marks a matrix as a variance")
+def test_steps_keep_the_tiny_values_of_a_positive_matrix_positive(monkeypatch):
+    variances = np.ones(SCHEMA.size, np.float32)
+    variances[MATRIX] = np.geomspace(1, 1e-9, MATRIX.stop - MATRIX.start)
+    monkeypatch.setattr("tests.engine.swarm.Node.create_marker", lambda _: variances)
+    training = Training(3, step_rows="all")
+    for node in training.nodes:
+        training.save_step(node, -0.5 * variances, compress=False)
+    training.wait_until_published()
+    assert (training.nodes[0].engine.get_estimate()[MATRIX] > 0).all()
