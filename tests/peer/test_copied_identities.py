@@ -22,11 +22,16 @@ def test_revoking_a_device_leaves_the_running_copy_of_its_directory_a_member(swa
     def list_states():
         return {each.name: each.has_left for each in fetch_devices(credentials=credentials, seeds=[host.address])}
 
+    def start_original():
+        """Return whether the join has its name. It has not if the copy has just sent it to this new neighbor."""
+        with open_peer("old", seeds=[host.address]) as phone:
+            wait_until(lambda: phone.get_status().join_copy_count)
+        return "old" in list_states()
+
     open_phone_and_copy_it(open_peer, host, tmp_path)
     open_peer("new", seeds=[host.address])
     wait_until(lambda: "new" in list_states())
-    with open_peer("old", seeds=[host.address]):
-        wait_until(lambda: "old" in list_states())
+    wait_until(start_original)
     host.install_revocation_list(revoke_device(swarm, "old"))
     wait_until(lambda: list_states().get("new") is False)
     assert host.get_status().member_count == 2
