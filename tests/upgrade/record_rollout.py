@@ -124,11 +124,13 @@ class OldSide:
                 self.hand_over(name, is_permanent=kind == "leave" and len(self.weights) - len(self.remaining) < 4)
 
     def publish_generation(self):
-        self.swarm.publish_generation(
-            self.list_running()[0], support.fill_tensor(self.swarm.workload.get_model(0), 5.0)
-        )
+        """A trained swarm returns to its initial model."""
+        value = 5.0 if self.workload == "plain" else 1.0
+        model = support.fill_tensor(self.swarm.workload.get_model(0), value)
+        self.swarm.publish_generation(self.list_running()[0], model)
         self.swarm.run_rounds(12)
-        self.generation_model = np.full(SIZE, 5.0)
+        self.generation_model = np.full(SIZE, value)
+        self.step_weight, self.seen_weights = 0.0, dict.fromkeys(self.devices, 0.0)
 
     def save_directory(self, key, name):
         disk = self.devices[name].disk
@@ -136,6 +138,7 @@ class OldSide:
         numbers = disk.get_inode_numbers() if hasattr(disk, "get_inode_numbers") else {}
         self.peers[key] = {"inode_numbers": numbers, "seen_step_weight": self.seen_weights[name]}
         state = self.devices[name].state
+        self.peers[key]["is_outdated"] = self.generation_model is not None and not state.generation_number
         if hasattr(state, "holding"):
             estimate = state.holding.estimate
         else:
@@ -148,12 +151,12 @@ class OldSide:
             self.submit(name, np.full(SIZE, 1e-6), as_step=False)
         self.run_load()
         while self.remaining:
-            has_generation = self.workload == "plain" and self.generation_model is None and rng.random() < 0.15
+            has_generation = self.generation_model is None and rng.random() < 0.15
             if has_generation := has_generation and bool(self.list_running()):
                 self.publish_generation()
             self.change_membership()
             backup_name = rng.choice(self.remaining)
-            if self.workload == "plain" and not any(key.endswith("backup") for key in self.contents):
+            if not any(key.endswith("backup") for key in self.contents):
                 self.save_directory(f"{backup_name}backup", backup_name)
             self.run_load()
             name = rng.choice(self.remaining)

@@ -68,11 +68,11 @@ class Rollout:
     def run(self):
         is_plain = self.expected["workload"] == "plain"
         for phase in self.expected["phases"]:
-            self.generation_number += phase["has_generation"]
-            self.give_generation()
+            if phase["has_generation"]:
+                self.start_generation()
             if not (is_plain or self.swarm.devices):
                 # A lone peer is never current, so the first upgrade is checked together with the second.
-                self.swarm.start_peer(phase["name"], self.disks[phase["name"]])
+                self.start_peer(phase["name"])
                 continue
             (self.upgrade_averaging_peer if is_plain else self.upgrade_trainer)(phase["name"])
             for _ in range(self.rng.randint(0, 3)):
@@ -80,7 +80,16 @@ class Rollout:
             (self.submit_updates if is_plain else self.submit_steps)()
         if is_plain:
             self.check_average()
-            self.restore_backup()
+        self.restore_backup()
+
+    def start_peer(self, name):
+        self.swarm.start_peer(name, self.disks[name])
+        self.give_generation()
+
+    def start_generation(self):
+        self.generation_number, self.new_step_weight, self.merged_step_weight = 1, 0.0, 0.0
+        self.pending_ids |= dict.fromkeys(self.swarm.devices)
+        self.give_generation()
 
     def give_generation(self):
         for name in self.list_running() if self.generation_number else ():
@@ -92,7 +101,12 @@ class Rollout:
                 self.swarm.publish_generation(name, model, STRIPE_COUNT)
 
     def restart_peer(self):
-        self.swarm.restart_peer(self.rng.choice(self.list_running()), is_power_lost=self.rng.random() < 0.5)
+        """Sometimes the directory is first restored from a backup of this moment, and so gets a new id."""
+        device, draw = self.swarm.devices[self.rng.choice(self.list_running())], self.rng.random()
+        if draw > 0.85:
+            device.stop()
+            device.disk.set_inode_numbers(dict.fromkeys(device.disk.list_names(), 0))
+        self.swarm.restart_peer(device.name, is_power_lost=draw < 0.5)
         self.swarm.run_rounds(self.rng.choice([0.05, 0.5, 3]))
 
     def remove_peer(self, name=None):
@@ -108,8 +122,7 @@ class Rollout:
         self.swarm.run_rounds(self.rng.choice([0.05, 3]))
 
     def upgrade_averaging_peer(self, name):
-        self.swarm.start_peer(name, self.disks[name])
-        self.give_generation()
+        self.start_peer(name)
         self.swarm.run_rounds(self.rng.choice([0.01, 0.5, 5, 10]))
 
     def submit_updates(self):
@@ -140,15 +153,19 @@ class Rollout:
 
     def restore_backup(self):
         """Replace an upgraded directory by its backup from the old release."""
-        key = next(each for each in self.disks if each.endswith("backup"))
+        key = next((each for each in self.disks if each.endswith("backup")), "")
         if (name := key.removesuffix("backup")) in self.list_running() and len(self.list_running()) > 1:
+            before = self.wait_for_agreement()
             self.swarm.devices[name].stop()
             self.disks[name], self.update_ids[name] = self.disks[key], []
             self.disks[name].set_inode_numbers(dict.fromkeys(self.disks[name].list_names(), 0))
-            self.swarm.start_peer(name, self.disks[name])
-            self.give_generation()
+            self.start_peer(name)
             self.swarm.run_rounds(20)
-            self.check_average()
+            if self.expected["workload"] == "plain":
+                self.check_average()
+            assert np.allclose(after := self.wait_for_agreement(), before, _AGREEMENT, _AGREEMENT), (
+                f"the backup of {name} has moved the model from {before} to {after}"
+            )
 
     def wait_for_agreement(self):
         """Return the progress of the old side and of the new side in the estimate that all peers have."""
@@ -165,14 +182,19 @@ class Rollout:
     def upgrade_trainer(self, name):
         if is_second := len(self.swarm.devices) == 1:
             first = self.expected["peers"][self.list_running()[0]]
-            before, self.merged_step_weight = measure_progress(first["estimate"]), first["seen_step_weight"]
+            is_outdated = self.generation_number > self.expected["phases"][0]["has_generation"] or first.get(
+                "is_outdated"
+            )
+            before = np.zeros(3) if is_outdated else measure_progress(first["estimate"])
+            self.merged_step_weight = 0.0 if is_outdated else first["seen_step_weight"]
         else:
             before = self.wait_for_agreement()
         peer = self.expected["peers"][name]
-        self.swarm.start_peer(name, self.disks[name])
+        self.start_peer(name)
         if self.rng.random() < 0.3 and not self.pending_ids[name]:
             self.remove_peer(name)
         after, old = self.wait_for_agreement(), measure_progress(peer["estimate"])
+        old = before if peer.get("is_outdated") else old
         pending_weight = sum(map(self.check_pending_step, self.list_running()))
         before, after, old = before[:2], after[:2], old[:2]
         gain = peer["seen_step_weight"] - self.merged_step_weight
@@ -207,6 +229,8 @@ class Rollout:
         if self.pending_ids[name] is None:
             return 0
         receipt = device.get_receipt(self.pending_ids[name])
+        if receipt.generation != self.generation_number:
+            return 0
         if not device.call(lambda core, now: core.has_mixed(receipt.update_index, now)):
             # It waits for the directory of the old owner that may have it.
             assert self.expected["workload"] == "stepper" and len(self.swarm.devices) < len(self.pending_ids), receipt
