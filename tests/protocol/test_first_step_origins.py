@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from tests.protocol.faults import wait_for_phase
-from tests.protocol.support import FixedWorkload, create_swarm, list_owners
+from tests.protocol.support import FixedWorkload, create_swarm, find_non_owner, list_owners, wait_until
 
 
 @pytest.mark.parametrize(("moved_size", "is_counted"), [(0, True), (32, True), (64, False)])
@@ -26,3 +26,27 @@ def test_an_uploaded_first_step_counts_in_all_stripes_or_in_none(moved_size, is_
     changes = swarm.devices[other].get_estimate().tensors["w"] - before
     assert (changes > 0).tolist() == [is_counted] * 64
     assert (swarm.devices[author].get_receipt(update_id).scale > 0) == is_counted
+
+
+def test_an_uploaded_step_that_is_dropped_for_its_origin_has_no_exact_scale():
+    """The block with its upload can return, and its origin can then win."""
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(64)}), stripe_count=1, min_cohort_count=1)
+    author = swarm.devices[find_non_owner(swarm)]
+    owner = swarm.devices[list_owners(swarm)[0]]
+    update_id = swarm.submit_update(author.name, {"w": np.ones(64)}, as_step=True).update_id
+    wait_until(swarm, lambda: owner.state.replica.progress[0].step_count)
+    swarm.network.set_partition(swarm.devices.keys() - {author.name})
+    author.stop()
+    for name in "xy":
+        swarm.add_host(name, [author.name, "x"])
+        swarm.add_peer(name, model={"w": np.full(64, -50.0)})
+    swarm.run_rounds(10)
+    swarm.submit_update("x", {"w": np.zeros(64)}, as_step=True)
+    swarm.run_rounds(5)
+    author.start()
+    wait_until(swarm, lambda: author.state.replica.progress[0].step_count, max_rounds=40)
+    swarm.network.heal()
+    swarm.run_rounds(30)
+    assert author.get_estimate().tensors["w"] == pytest.approx(2)
+    receipt = author.get_receipt(update_id)
+    assert receipt.scale > 0 or not receipt.is_scale_exact

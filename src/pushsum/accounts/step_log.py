@@ -214,11 +214,11 @@ class StepLog:
         return replace(self, entries=tuple(entries))
 
     def drop_step(self, update_index: int, peer_id: int) -> "StepLog":
-        """Another disk may upload a step whose author is not `peer_id`. One of another origin counts in no case."""
+        """Another disk may upload a step whose author is not `peer_id`. An upload counts if its origin later wins."""
         if (entry := self.find_entry(update_index)) is None:
             return self
         log = self.remove_entries([entry])
-        if entry.has_other_origin or (not entry.upload_stop and entry.author_id == peer_id):
+        if not entry.upload_stop and entry.author_id == peer_id:
             return log
         return replace(log, uncertain_indexes=(*log.uncertain_indexes, update_index)[-_MAX_OUTCOME_COUNT:])
 
