@@ -11,4 +11,5 @@ A dedicated seed chooses the peer as for an export.
 
 **Test.** `test_a_peer_that_is_not_current_lists_no_devices` and `test_a_current_peer_that_lacks_joins_lists_no_devices`.
 
-**Cost.** `peers` times out while no peer is current.
+**Regression.** At first `peers` timed out while all phones slept, since their only host is then not current. A listening peer with no connection to a member and no download now answers too
+(`test_a_host_whose_phones_all_sleep_lists_them`). Its list lacks any join that it has never heard of.

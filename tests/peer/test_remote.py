@@ -18,7 +18,7 @@ from pushsum import (
 from pushsum.identity.credentials import load_credentials
 from pushsum.network.audit_client import audit_swarm
 from pushsum.peer.remote import fetch_devices
-from tests.peer.support import create_model, is_near, wait_for_average
+from tests.peer.support import create_model, is_near, wait_for_average, wait_until
 
 
 def test_an_export_skips_dead_seeds_and_changes_no_ledger(open_peer, credentials_path, unreachable_address):
@@ -83,3 +83,11 @@ def test_a_peer_that_is_not_current_lists_no_devices(open_peer, credentials_path
     with pytest.raises(PeerTimeoutError, match="it is not current"):
         fetch_devices(credentials=credentials_path, seeds=[peer.address], timeout_s=0.2)
     assert len(fetch_devices(credentials=credentials_path, seeds=[peer.address, open_peer().address])) == 1
+
+
+def test_a_host_whose_phones_all_sleep_lists_them(open_peer, credentials_path):
+    host = open_peer()
+    with open_peer(seeds=[host.address], listen=None):
+        wait_until(lambda: host.get_status().member_count == 2)
+    wait_until(lambda: not host.get_status().connection_count and not host.get_status().is_current)
+    assert len(fetch_devices(credentials=credentials_path, seeds=[host.address])) == 2

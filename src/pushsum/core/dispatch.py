@@ -136,6 +136,14 @@ class Dispatcher:
     def _encode_report(self, request: messages.AuditRequest) -> list[Buffer]:
         report = omit_known_joins(build_running_report(self._node), request.known_digests)
         if request.should_list_devices:
-            is_complete = self._node.is_current and not self._node.engine.lacks_joins
-            report = replace(report, joins={}, devices=list_devices(self._node) if is_complete else ())
+            report = replace(report, joins={}, devices=list_devices(self._node) if self._may_list_devices() else ())
         return JOIN_REPORT_SERIALIZER.encode(report)
+
+    def _may_list_devices(self) -> bool:
+        """Return whether no running member is known to have more joins. A host is not current while phones sleep."""
+        node = self._node
+        if node.is_current:
+            return not node.engine.lacks_joins
+        has_member = len(node.overlay.connections) > 0
+        is_host = node.overlay.address is not None and len(node.state.replica.joins) > 1
+        return is_host and not has_member and node.pending_generation_number is None
