@@ -13,6 +13,13 @@
 
 **Wrong guess.** Neither seed that lacked a leaver's join was a lost handover, although [leaves did lose joins](H341-lost-departures.md).
 
+**Afterwards.** 600 new seeds passed in the default mixing. In pairs, 80 passed, and a further search that was cut short had three failures. One was a [doubled weight](W324-joins-across-a-generation.md),
+which is fixed. In the other two, updates or a join were unpublished at the deadline, and we did not trace why. The earlier seeds 1006, 1050 and 5002 were not rerun to their end.
+
+An independent load script ran 14 cases on real processes of a busy machine. All passed in the default mixing, and 10 in pairs. Two of the other four were errors of its checker: it misread an adoption
+that counted in part, and took 99.96% of an update for all of it. In a line and across one bridge, pairs had not settled at the deadline. ab2b2f82 also failed across the bridge, but passed its one run in a line, where this code failed two.
+A simulated line of 8 peers takes 3 to 5 rounds with either.
+
 **Test.** `test_copies_that_offer_the_same_held_update_do_not_count_towards_its_batch` in `tests/protocol/test_copied_disks.py`.
 
 **Cost.** None.
