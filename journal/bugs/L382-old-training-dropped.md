@@ -21,6 +21,7 @@ These options were argued, not built. 0.4 saved no total of step weight, and an 
 | The new side's divisor as the old side's cohort, as before | At the end of a rollout, ten old phones would count as 20,000. |
 
 In 300 simulated rollouts of 5 to 8 peers, the estimate over the true weight had a median of 1.6 in 114 merges, with 80% from 0.57 to 3.8. Before, the median was 0 in the first 100.
+In 100 more, with generations and restores, the greatest of 37 was 10.
 
 **Limits.** A phone of a large fleet has met only a part of it, so the old side counts too little while both sides have thousands of trainers. The distance can be one round behind the model, and that round then counts with the next model, or not at all.
 Releases before 0.4 have no distance, and use the directory's own steps times the peers that it has met.
