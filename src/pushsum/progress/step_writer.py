@@ -117,7 +117,7 @@ class StepWriter(Collector):
         if not kind.needs_full_batch:
             return [fast, slow]
         if self._count_fast_trainers() < min_count:
-            return [slow] if len(slow) >= min_count else [slow + fast]
+            return [slow + fast]
         if 0 < len(slow) < min_count and (lenders := self._draw_lenders(fast, min_count - len(slow))):
             lender_ids = {each.author.peer_id for each in lenders}
             fast, slow = [each for each in fast if each.author.peer_id not in lender_ids], slow + lenders
