@@ -1,12 +1,17 @@
-"""The replay of steps that disk format 3 has added up or dropped together."""
+"""The replay of steps that disk format 3 has added up, dropped together, or taken for those of another model."""
 
 import numpy as np
+import pytest
 
 from pushsum.accounts.author_log import EntryId
-from pushsum.accounts.records import StepDropped, StepSaved, StepsUploaded
+from pushsum.accounts.branches import BranchHead, BranchHeader, ChainTotal
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.origins import BranchOrigin
+from pushsum.accounts.records import BranchInstalled, StepDropped, StepSaved, StepsUploaded
 from pushsum.accounts.state import create_state
 from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.sums import decode_mass, encode_mass
+from pushsum.accounts.value_grid import encode_branch_values
 from pushsum.base.weights import to_units
 from pushsum.core.state import ReceiptIssued, ReplicaChanged, ShareState, StepPending
 from pushsum.results import Receipt
@@ -41,3 +46,12 @@ def test_a_sum_of_steps_gets_the_weight_of_its_heaviest():
 def test_steps_that_shared_an_upload_are_dropped_together():
     state = replay_steps([1.0] * 3, StepsUploaded(0, EntryId(PEER_ID, 0, 2)), StepDropped(0))
     assert [each.update_indexes for each in state.replica.step_logs[0].entries] == [(3, 3)]
+
+
+@pytest.mark.parametrize(("origin_value", "trained_value", "expected_count"), [(0, 1, 0), (1, 0, 1), (1, 2, 1)])
+def test_the_origin_change_count_matches_that_in_a_trainers_checkpoint(origin_value, trained_value, expected_count):
+    """The peer's own model is zeros. With another count, its trainer would discard the deferred progress."""
+    origin = BranchOrigin.from_values(np.full(8, float(origin_value)))
+    header = BranchHeader(BranchHead(5, 2, 9), {5: ChainTotal(2)}, Manifest(), origin=origin)
+    state = replay_steps([], BranchInstalled(0, header, encode_branch_values(np.full(8, float(trained_value)), BOUNDS)))
+    assert state.replica.step_logs[0].origin_change_count == expected_count

@@ -23,6 +23,7 @@ from pushsum.storage.migrations.format3_steps import (
     convert_steps,
     drop_remainder_before_dense_block,
     drop_stale_remainder,
+    install_first_branch,
 )
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.state_format import BlobEncoders, BlobLoader, Payload
@@ -48,6 +49,9 @@ def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
             if len(applied.block.parents) > 1:
                 prepare_format3_merge(state.replica, applied)
             drop_remainder_before_dense_block(state.replica, applied)
+        case ReplicaChanged(BranchInstalled(index) as installed) if not state.replica.progress[index].branches:
+            install_first_branch(state.replica, installed)
+            return
         case ReplicaChanged(StepSaved() | StepDropped() as step_record):
             apply_step_record(state.replica, step_record)
             return

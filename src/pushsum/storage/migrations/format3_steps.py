@@ -4,7 +4,8 @@ from dataclasses import replace
 
 from pushsum.accounts import step_remainder
 from pushsum.accounts.branches import Branch, Progress
-from pushsum.accounts.records import StepBlockApplied, StepDropped, StepSaved
+from pushsum.accounts.origins import BranchOrigin, are_compatible
+from pushsum.accounts.records import BranchInstalled, StepBlockApplied, StepDropped, StepSaved, apply_record
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.step_log import SparseUpload, StepEntry, StepLog, combine_bounds, combine_rms
 from pushsum.accounts.sums import add_masses, decode_mass, encode_mass
@@ -23,6 +24,19 @@ def apply_step_record(state: ReplicaState, record: StepSaved | StepDropped) -> N
         state.step_logs[index] = _add_entry(log, record.entry, state.stripes[index].bounds)
     else:
         state.step_logs[index] = _drop_oldest(log)
+
+
+def install_first_branch(state: ReplicaState, record: BranchInstalled) -> None:
+    """Format 3 also counted an origin change if the peer had joined with the trained model.
+
+    A trainer's checkpoint has that count, and its deferred progress is discarded if the peer reports another.
+    """
+    index = record.stripe_index
+    own_origin = BranchOrigin.from_values(state.compute_origin(index, state.find_provisional_total(index)))
+    change_count = state.step_logs[index].origin_change_count
+    apply_record(state, record)
+    change_count += not are_compatible(own_origin, state.progress[index].origin)
+    state.step_logs[index] = replace(state.step_logs[index], origin_change_count=change_count)
 
 
 def drop_stale_remainder(state: ReplicaState, stripe_index: int) -> None:
