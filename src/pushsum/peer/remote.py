@@ -106,6 +106,9 @@ def _read_any_seed(
         raise InvalidInputError("seeds must have at least one address")
     deadline = read_clock() + timeout_s
 
+    def is_late() -> bool:
+        return read_clock() >= deadline - timeout_s / 2
+
     async def poll_seeds(client: RequestClient) -> T:
         retry_count = 0
         while True:
@@ -114,13 +117,16 @@ def _read_any_seed(
                 errors: dict[str, Exception] = {}
                 addresses = list(dict.fromkeys(seeds))
                 for address in addresses:
+                    # A host that a seed has named may be silent. The first is asked in any case.
+                    if address not in seeds and is_late() and errors.keys() - seeds:
+                        break
                     try:
                         return await read_seed(client, address)
                     except (PeerUnavailableError, PeerStateError, ProtocolError) as error:
                         errors[address] = error
                         if isinstance(error, BudgetedPeerError) and address in seeds:
                             addresses += [each for each in error.addresses if each not in addresses]
-                if not _may_spend_budget(errors.values(), is_late=read_clock() >= deadline - timeout_s / 2):
+                if not _may_spend_budget(errors.values(), is_late=is_late()):
                     break
             message = f"no seed sent {description}: " + "; ".join(f"{seed}: {each}" for seed, each in errors.items())
             if not any(isinstance(each, PeerStateError) for each in errors.values()):
@@ -135,10 +141,12 @@ def _read_any_seed(
 
 
 def _may_spend_budget(errors: Collection[Exception], *, is_late: bool) -> bool:
-    """Return whether to ask the peers with a budget. Until `is_late`, one without that is not ready is awaited."""
+    """Return whether to ask the peers with a budget. Until `is_late`, one without that is not ready is awaited.
+
+    A seed that has relayed to such a peer may have others too, although it has raised no BudgetedPeerError.
+    """
     state_errors = [each for each in errors if isinstance(each, PeerStateError)]
-    budgeted_count = sum(isinstance(each, BudgetedPeerError) for each in state_errors)
-    return budgeted_count > 0 and (is_late or budgeted_count == len(state_errors))
+    return bool(state_errors) and (is_late or all(isinstance(each, BudgetedPeerError) for each in state_errors))
 
 
 def _decode_export(reply: ExportReply) -> Estimate:
