@@ -111,19 +111,22 @@ def _read_any_seed(
 
     async def poll_seeds(client: RequestClient) -> T:
         retry_count = 0
+        # Those that a seed has named and that gave no answer, which can take a whole request timeout each.
+        failed_hosts: set[str] = set()
         while True:
             for needs_unbudgeted_peer in (True, False):
                 client.needs_unbudgeted_peer = needs_unbudgeted_peer
                 errors: dict[str, Exception] = {}
                 addresses = list(dict.fromkeys(seeds))
                 for address in addresses:
-                    # A host that a seed has named may be silent. The first is asked in any case.
-                    if address not in seeds and is_late() and errors.keys() - seeds:
-                        break
+                    if address in failed_hosts or (address not in seeds and failed_hosts and is_late()):
+                        continue
                     try:
                         return await read_seed(client, address)
                     except (PeerUnavailableError, PeerStateError, ProtocolError) as error:
                         errors[address] = error
+                        if isinstance(error, PeerUnavailableError) and address not in seeds:
+                            failed_hosts.add(address)
                         if isinstance(error, BudgetedPeerError) and address in seeds:
                             addresses += [each for each in error.addresses if each not in addresses]
                 if not _may_spend_budget(errors.values(), is_late=is_late()):
