@@ -126,7 +126,10 @@ def test_a_schema_change_closes_the_peer(swarm, join_trainer, create_callback, t
 
 
 @only_lightning
-def test_a_swap_for_the_validation_after_a_late_stop_is_not_submitted(create_callback, read_saved_value):
+@pytest.mark.parametrize("is_module_hook", [False, True])
+def test_a_swap_for_the_validation_after_a_late_stop_is_not_submitted(
+    create_callback, read_saved_value, is_module_hook
+):
     """Lightning's timer sets `should_stop` after all other callbacks have seen the batch."""
     import lightning
 
@@ -142,7 +145,8 @@ def test_a_swap_for_the_validation_after_a_late_stop_is_not_submitted(create_cal
 
     module, swapper, stopper = Module(), lightning.Callback(), lightning.Callback()
     module.network, loader = CountingModel(), torch.utils.data.DataLoader(torch.zeros(8))
-    swapper.on_validation_start = lambda *_: module.network.value.data.sub_(0.5)
+    target, hook_name = (module, "on_validation_model_eval") if is_module_hook else (swapper, "on_validation_start")
+    setattr(target, hook_name, lambda *_: module.network.value.data.sub_(0.5))
     swapper.on_validation_end = lambda *_: module.network.value.data.add_(0.5)
     stopper.on_train_batch_end = lambda trainer, *_: setattr(trainer, "should_stop", trainer.global_step == 3)
     options = {"accelerator": "cpu", "logger": False, "enable_checkpointing": False, "num_sanity_val_steps": 0}

@@ -11,14 +11,10 @@ from pushsum.training.callback import BaseCallback
 
 
 class _PauseCallback(Callback):
-    """Runs before all other callbacks, which may replace the weights in the first hook that follows the batches."""
+    """Runs before all other callbacks, which may replace the weights in the first hook that follows an epoch."""
 
     def __init__(self, pause_training: Callable[[], None]) -> None:
         self._pause_training = pause_training
-
-    def on_validation_start(self, trainer: Trainer, pl_module: LightningModule) -> None:
-        if trainer.state.fn == "fit" and not trainer.sanity_checking:
-            self._pause_training()
 
     def on_train_epoch_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._pause_training()
@@ -35,7 +31,7 @@ class LightningCallback(BaseCallback, Callback):
         # The first hook that always follows the restore of a checkpoint, which would otherwise count as progress.
         self._join_swarm(pl_module, trainer.world_size)
         self._global_step = trainer.global_step
-        _replace_pause_callback(trainer, [_PauseCallback(self._pause_training)])
+        _install_pause_hooks(trainer, self._pause_training)
 
     def on_train_batch_start(self, trainer: Trainer, pl_module: LightningModule, batch: Any, batch_idx: int) -> None:
         # `StochasticWeightAveraging` ends with an epoch that only computes the statistics of the averaged weights.
@@ -58,12 +54,12 @@ class LightningCallback(BaseCallback, Callback):
 
     def on_train_end(self, trainer: Trainer, pl_module: LightningModule) -> None:
         self._restore_minimums(trainer)
-        _replace_pause_callback(trainer, [])
+        _remove_pause_hooks(trainer)
         self._finish_training()
 
     def on_exception(self, trainer: Trainer, pl_module: LightningModule, exception: BaseException) -> None:
         self._restore_minimums(trainer)
-        _replace_pause_callback(trainer, [])
+        _remove_pause_hooks(trainer)
         # Lightning raises this one only between batches, so no optimizer step is half done.
         if isinstance(exception, SIGTERMException) and self._trainer:
             self._finish_training()
@@ -80,9 +76,24 @@ class LightningCallback(BaseCallback, Callback):
             (trainer.fit_loop.min_epochs, trainer.fit_loop.epoch_loop.min_steps), self._minimums = self._minimums, None
 
 
-def _replace_pause_callback(trainer: Any, first_callbacks: list[Callback]) -> None:
-    """Assign a new list, since Lightning is iterating over the present one."""
-    trainer.callbacks = first_callbacks + [each for each in trainer.callbacks if not isinstance(each, _PauseCallback)]
+def _install_pause_hooks(trainer: Any, pause_training: Callable[[], None]) -> None:
+    """Pause before the hooks that follow the batches, also if a timer starts the validation or ends the epoch."""
+    validation_loop = trainer.fit_loop.epoch_loop.val_loop
+    run_loop = validation_loop.run
+
+    # No callback runs before the module's `on_validation_model_eval`.
+    def run_validation() -> Any:
+        pause_training()
+        return run_loop()
+
+    validation_loop.run = run_validation
+    # A new list, since Lightning is iterating over the present one.
+    trainer.callbacks = [_PauseCallback(pause_training), *trainer.callbacks]
+
+
+def _remove_pause_hooks(trainer: Any) -> None:
+    vars(trainer.fit_loop.epoch_loop.val_loop).pop("run", None)
+    trainer.callbacks = [each for each in trainer.callbacks if not isinstance(each, _PauseCallback)]
 
 
 def _is_last_consecutive_batch(trainer: Trainer, batch_count: int) -> bool:
