@@ -20,4 +20,5 @@ such a pair stays. Other state restarts from the weights; for MADGRAD, `x0` is s
 progress since, and keeping it would undo that progress. So the lead, which no `step_count` has included, is dropped.
 `test_state_from_an_earlier_trainer_keeps_its_lead` is an expected failure.
 
-**The correct loop.** A run that ended with no lead, after which the swarm moved by the opposite amount, leaves the same state and weights. Keeping the offset would undo the swarm's move. `tests/training/test_ambiguous_loops.py` has it, and passes.
+**The correct loop.** State from a run that ended with no lead, after which the swarm moved by the opposite amount, has the same values. Keeping the offset would undo the swarm's move. `tests/training/test_ambiguous_loops.py` has it, and passes.
+The pair has the same calls only while exported state does not name its weights. A hook could add them to the state that an open trainer's optimizer exports, which was not tried.

@@ -3,8 +3,6 @@
 Each test names the expected failure with the faulty loop, which needs the opposite result. No trainer can pass both.
 """
 
-import copy
-
 import numpy as np
 import pytest
 
@@ -81,22 +79,32 @@ def test_the_loads_of_a_solver_without_gradients_are_training(join_trainer, opti
     for optimum in optima:
         solve_exactly(values := module["w"].detach().clone(), optimum)
         module.load_state_dict({"w": values})
+        if len(optima) == 1:
+            # A projection that changes nothing is the same write as a step of zero.
+            with torch.no_grad():
+                module["w"].clamp_(-10, 10)
         trainer.step()
     assert trainer.synchronize()
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx(optima[-1], abs=0.01)
 
 
 def test_an_iterate_from_an_earlier_run_does_not_undo_the_swarms_progress(join_trainer):
-    """W201: `test_state_from_an_earlier_trainer_keeps_its_lead`, whose iterate has a lead with the same values."""
-    from tests.training.test_optimizer_restores import TRAINED, Loop
+    """W201: `test_state_from_an_earlier_trainer_keeps_its_lead`, whose iterate has a lead with the same values.
 
-    first = Loop("z", join_trainer)
-    first.take_steps(1, 0 * TRAINED)
-    state = copy.deepcopy(first.optimizer.state_dict())
-    first.trainer.peer.submit_update({"w": -TRAINED / 8}, update_id="remote")
-    assert first.trainer.synchronize()
+    Here the state is that of `earlier`, a run that has ended at its iterate. The swarm has since moved from there.
+    """
+    from tests.training.test_optimizer_restores import TRAINED, Loop, copy_state
+
+    first, earlier = Loop("z", join_trainer), Loop("z")
+    first.take_steps(3)
+    first.load_remote_update()
+    iterate, weights = copy_state(first.optimizer)["state"][0]["z"], first.trainer.mixed_estimate.tensors["w"]
+    earlier.module.load_state_dict({"w": iterate})
+    earlier.take_steps(1, 0 * TRAINED)
+    state = copy_state(earlier.optimizer)
+    assert torch.equal(state["state"][0]["z"], iterate) and iterate[0] - weights[0] > 0.1
     resumed = Loop("z", lambda module: pushsum.TorchTrainer(first.trainer.peer, module), state)
-    assert resumed.finish_training() == pytest.approx(1 - TRAINED / 8, abs=1e-3)
+    assert resumed.finish_training() == pytest.approx(weights, abs=1e-3)
 
 
 def test_an_origin_that_is_restored_with_its_own_weights_keeps_its_offset(join_trainer):

@@ -72,6 +72,16 @@ def test_min_cohort_count_of_one_lets_a_lone_trainer_take_whole_steps(create_fle
     fleet.check_model(6)
 
 
+def test_a_missed_withdrawal_shortens_only_the_first_step_of_a_lone_trainer(create_fleet):
+    fleet = create_fleet(min_cohort_count=1)
+    take_steps_together(fleet, fleet.names, 1, 1.0)
+    fleet.suspend_peers(*fleet.names[1:])
+    fleet.swarm.run_rounds(5)
+    take_steps_together(fleet, fleet.names[:1], 5, 1.0)
+    fleet.check_model()
+    assert 5.49 < fleet.get_estimate().min() <= fleet.get_estimate().max() < 6.01
+
+
 @pytest.mark.parametrize("is_cut_off", [False, True])
 def test_a_heavy_untrained_join_does_not_move_a_trained_model(create_fleet, is_cut_off):
     fleet, values = create_fleet(), []
