@@ -125,7 +125,7 @@ class JobSequence:
             context.user_state["last_index"] = index
             if is_last and not self._end_job(ending, event, context):
                 return model, 0
-            if not context.is_interrupted:
+            if not context.is_interrupted and (is_harmful or not self.peer.is_budget_spent):
                 self.expected_state = {"last_index": index}
                 self.accepted_indexes += [] if is_harmful else [index]
             return model, WEIGHT
@@ -207,7 +207,7 @@ class JobSequence:
             assert accepted <= self._list_published()
         if is_undisturbed:
             assert result.end_reason == ("max_round_count" if ending == "rejection" else ending)
-            if ending in ("max_round_count", "rejection", "no_examples", "deadline"):
+            if ending in ("max_round_count", "rejection", "no_examples", "deadline", "budget_spent"):
                 assert result.is_published == (not result.counters["stale_updates"])
                 assert accepted <= self.update_ids.keys()
 
