@@ -8,7 +8,7 @@
 The id from [W72](W72-deferred-progress-twice.md) only protects trainers that share a checkpoint.
 
 **Fix.** State without a label does not survive a detected copy. The deferral records `rollback_count`, and a trainer that finds another count discards it, with a warning and in `stale_updates`.
-A job defers only a round that its budget has refused.
+A job defers nothing ([L490](L490-last-round-of-a-budget.md)).
 
 **Cost.** A directory that is moved by copying loses its deferred progress, which is worth at most one step and has no receipt. That had kept the bug open at first.
 

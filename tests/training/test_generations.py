@@ -110,3 +110,18 @@ def test_switch_during_the_wait_for_a_publish_loads_the_new_model(swarm, join_tr
     model["w"] += POISON
     trainer.synchronize()
     assert (trainer.generation, model["w"].tolist()) == (1, [MODEL_VALUE] * 4)
+
+
+@pytest.mark.parametrize("is_pending", [False, True])
+def test_a_new_trainer_counts_an_earlier_ones_step_that_a_switch_found_unpublished(monkeypatch, is_pending):
+    swarm = create_swarm("abc")
+    phone = Phone(monkeypatch, swarm, "c")
+    if is_pending:
+        phone.trainer.interrupt()
+    phone.take_steps(1)
+    assert phone.trainer.synchronize() and phone.trainer.counters["updates"]
+    swarm.devices["c"].stop()
+    publish_model(swarm, "a")
+    swarm.devices["c"].start()
+    assert swarm.run_rounds(30, lambda: swarm.devices["c"].state.replica.generation_number)
+    assert Phone(monkeypatch, swarm, "c").trainer.counters["stale_updates"] == is_pending

@@ -258,6 +258,25 @@ def test_a_job_spends_its_budget_at_once_and_wakes_in_the_first_slot_after_it(ru
         assert (result.end_reason, result.next_wake_time) == ("budget_spent", pytest.approx(start_time + 19e5, abs=1))
 
 
+def test_a_round_that_the_budget_refuses_is_undone_and_its_examples_are_repeated(run_job, monkeypatch):
+    def refuse_update(*_, **__):
+        raise pushsum.BudgetError("the budget is spent")
+
+    def train_round(model, context):
+        model["head"] += 1
+        if context.round_index:
+            monkeypatch.setattr(pushsum.Peer, "submit_update", refuse_update)
+        return add_one(model, context)
+
+    result = run_job(create_model() | {"head": np.zeros(1)}, train_round, exclude=["head"], max_round_count=2)
+    assert (result.round_count, result.accepted_round_count, result.is_published) == (2, 1, True)
+    assert (result.user_state, result.model["head"]) == ({"count": 1}, 1)
+    monkeypatch.undo()
+    result = run_job(create_model(), add_one)
+    assert (result.user_state, result.counters["updates"]) == ({"count": 2}, 1)
+    assert result.model["w"] == pytest.approx(3, abs=0.01)
+
+
 def test_a_deadline_must_leave_time_after_the_start_delay(run_job):
     with pytest.raises(pushsum.InvalidInputError, match="start_delay_s=180"):
         run_job(create_model(), add_one, schedule=pushsum.WakeSchedule(), deadline_s=200)

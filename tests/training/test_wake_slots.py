@@ -62,10 +62,10 @@ class JobFleet:
         join_threads(swarm, threads, 300)
         return [each.future.result() for each in threads]
 
-    def _join_swarm(self, name, model, *, settings, interrupt_event, **_):
+    def _join_swarm(self, name, model, *, settings, interrupt_event, on_update=None, **_):
         self.swarm.devices[name].start()
         peer = BudgetedPeer(self.swarm, name, self.fleet.checker.acknowledge_step)
-        return _JobTrainer(peer, model, settings, interrupt_event=interrupt_event)
+        return _JobTrainer(peer, model, settings, interrupt_event=interrupt_event, on_update=on_update)
 
 
 @pytest.mark.parametrize(
@@ -139,3 +139,18 @@ def test_a_job_warns_of_exposure_only_for_steps(monkeypatch, caplog, counter_nam
     monkeypatch.setattr(BudgetedPeer, "get_status", get_status)
     JobFleet(monkeypatch, 1).run_slot([0], max_round_count=0)
     assert ("were exposed" in caplog.text) == (counter_name == "exposed_steps")
+
+
+def test_a_job_saves_the_deferred_progress_of_a_trainer_as_a_step_of_its_own(monkeypatch):
+    jobs, deltas = JobFleet(monkeypatch, 1), []
+    monkeypatch.setattr(BudgetedPeer, "get_status", SimulatedPeer.get_status)
+    phone = jobs.fleet.start_phone("phone0")
+    jobs.swarm.network.set_partition({"phone0"})
+    jobs.swarm.run_rounds(8)
+    phone.take_steps(1, 0.25)
+    assert (phone.trainer.counters["deferred_updates"], phone.trainer.counters["updates"]) == (1, 0)
+    jobs.swarm.devices["phone0"].close()
+    jobs.swarm.network.heal()
+    result = jobs.run_job("phone0", schedule=None, max_round_count=1, on_update=lambda delta, _: deltas.append(delta))
+    assert result.is_published
+    assert len(deltas) == 2 and deltas[0]["w"] == pytest.approx(0.25)

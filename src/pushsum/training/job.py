@@ -247,6 +247,8 @@ class _JobTrainer(TrainerCore[Any]):
             return self._stop_event.get_reason() or JobEndReason.INTERRUPTED
         if self._outcomes[RoundOutcome.NO_EXAMPLES]:
             return JobEndReason.NO_EXAMPLES
+        if self._outcomes[RoundOutcome.THROTTLED] and self._monitor.confirm_budget_spent():
+            return JobEndReason.BUDGET_SPENT
         if self._outcomes.total() == max_round_count:
             return JobEndReason.MAX_ROUND_COUNT
         if reason := self._stop_event.get_reason():
@@ -304,11 +306,17 @@ class _JobTrainer(TrainerCore[Any]):
         try:
             trained = self._runner.run_round(context, lambda: self.peer.get_settings().swarm.max_update_norm)
             self._check_process()
-            self._outcomes[trained.outcome] += 1
-            if trained.outcome in (RoundOutcome.ACCEPTED, RoundOutcome.REJECTED):
+            outcome, previous_state = trained.outcome, (self.user_state, self.step_count, self._weight)
+            if outcome in (RoundOutcome.ACCEPTED, RoundOutcome.REJECTED):
                 # A position in the data must also pass a dropped round, or the next would repeat its examples.
                 self.user_state = context.user_state
-                self._save_round(trained)
+                try:
+                    self._save_round(trained)
+                except BudgetError:
+                    # The step would be stale at the start of the next budget, so the next job repeats its examples.
+                    self._saver.discard_refused_step()
+                    outcome, (self.user_state, self.step_count, self._weight) = RoundOutcome.THROTTLED, previous_state
+            self._outcomes[outcome] += 1
         finally:
             if self.counters["updates"] == update_count and not self._saver.has_unsaved_step:
                 restore_model()
@@ -328,8 +336,7 @@ class _JobTrainer(TrainerCore[Any]):
                 monitor.wait_until(
                     lambda: monitor.can_submit or monitor.status.is_throttled, settings.mix_timeout_rounds
                 )
-        # If the budget refuses the step, the saver keeps it.
-        with self._waiter.finish_saving_calls(), contextlib.suppress(BudgetError):
+        with self._waiter.finish_saving_calls():
             if not (is_accepted and self._saver.submit_progress(trained.update)):
                 self._saver.save_state()
         if monitor.is_alone or duration_s < settings.overlap_threshold_rounds * monitor.status.round_period_s:
@@ -337,7 +344,7 @@ class _JobTrainer(TrainerCore[Any]):
                 monitor.wait_until_published(settings.mix_timeout_rounds)
 
     def _save_last_progress(self, timeout_s: float) -> None:
-        """Save a step that the budget has refused, and which dropped steps are counted. Then read what is saved."""
+        """Save which dropped steps are counted, and deferred progress that the budget has refused. Then read that."""
         saver = self._saver
         with self._waiter.finish_saving_calls():
             with contextlib.suppress(BudgetError):

@@ -79,6 +79,8 @@ class RoundOutcome(enum.Enum):
     REJECTED = enum.auto()
     INTERRUPTED = enum.auto()
     NO_EXAMPLES = enum.auto()
+    # The peer's budget has refused to save it.
+    THROTTLED = enum.auto()
 
 
 class TrainedRound(NamedTuple):

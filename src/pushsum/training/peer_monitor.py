@@ -106,6 +106,12 @@ class PeerMonitor:
         self.open_step_ids = list(update_ids)
         self._check_receipts()
 
+    def count_replaced_steps(self, update_ids: Sequence[str]) -> None:
+        """Count the steps that an earlier trainer has left open, and that a new generation has found unpublished."""
+        for receipt in filter(None, map(self._read_receipt, update_ids)):
+            if not (receipt.scale and receipt.is_scale_exact):
+                self._counters["stale_updates"] += 1
+
     def has_dropped_step_at_stop(self) -> bool:
         """Return whether an open step was dropped during a successful suspend. The next trainer counts it."""
         receipts = self._peer.receipts_at_stop if isinstance(self._peer, Peer) else {}
@@ -238,14 +244,16 @@ class PeerMonitor:
         self.estimate = estimate
         self._estimate_mix_time, self._estimate_update_index = self._mix_time, self._released_index
 
+    def _read_receipt(self, update_id: str) -> Receipt | None:
+        # The receipt of an earlier trainer's step may have expired.
+        with contextlib.suppress(UpdateConflictError):
+            return self._waiter.run_call(partial(self._peer.get_receipt, update_id))
+        return None
+
     def _check_receipts(self) -> None:
         is_last_member = self.status.is_current and not self.status.connection_count
         for update_id in list(self.open_step_ids):
-            receipt = None
-            # The receipt of an earlier trainer's step may have expired.
-            with contextlib.suppress(UpdateConflictError):
-                receipt = self._waiter.run_call(partial(self._peer.get_receipt, update_id))
-            if receipt is not None:
+            if (receipt := self._read_receipt(update_id)) is not None:
                 if receipt.update_index > self._estimate_update_index:
                     return
                 is_lent = receipt.update_index <= self.status.lent_update_index

@@ -81,6 +81,7 @@ class UpdateSaver:
         self._deferral_id = checkpoint.deferral_id
         if checkpoint.generation != self.generation:
             self._reset_generation_state()
+            monitor.count_replaced_steps(checkpoint.open_step_ids)
         else:
             monitor.resume_steps(checkpoint.open_step_ids)
         if checkpoint.deferral and not self._can_resume(checkpoint.deferral):
@@ -179,6 +180,10 @@ class UpdateSaver:
 
     def discard_progress(self) -> None:
         self._load_estimate(keep_progress=False)
+
+    def discard_refused_step(self) -> None:
+        """Do not retry the step for which the peer has raised BudgetError."""
+        self._unsaved_step = None
 
     def save_state(self) -> None:
         """Save the trainer's state without a step. It must have no deferred progress."""
