@@ -54,7 +54,7 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 ## Cost
 
 - The divisor falls one block later than the number of trainers, since a step begins before its predecessor is published.
-- A block with a late step is divided by the greatest cohort since its base. A phone that returns in the evening with a step of the morning thus shortens that block to the night's divisor.
+- A block with a late step is divided by the greatest cohort since its base. A phone that returns in the evening with a step of the morning thus shortens that block to the night's divisor. [H480](bugs/H480-late-steps-shorten-blocks.md) limits how often.
 - A withdrawal that is lost, as when the owner stops at the same moment, shortens the steps of one base, if those follow within K rounds.
 - Stripes whose owners know different trainers have different divisors. After a failover that lasts for the steps of one base, where it lasted for 2.5 rounds.
 - The owner's table takes about 25 ms of a server core for 20,000 offers, and 20 to 60 ms for a block. An offer grows from 58 to 66 bytes, and a steady trainer sends one for each step, where it sent two. A transfer passes on 21 bytes a trainer.

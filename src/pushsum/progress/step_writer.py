@@ -19,7 +19,7 @@ from pushsum.progress.step_compression import plan_projection, round_block
 from pushsum.progress.trainer_table import Participants, TrainerTable
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
-from pushsum.wire.messages.collections import Collection, UploadKind
+from pushsum.wire.messages.collections import Capability, Collection, UploadKind
 from pushsum.wire.messages.offers import EntryOffer
 
 # Each loan delays a few steps and costs every peer a block, so the next one starts this much later at the earliest.
@@ -27,6 +27,8 @@ _LOAN_INTERVAL_ROUNDS = 6
 # The batch stays full if this many of its members fail.
 _SPARE_LENDER_COUNT = 1
 _BURST_ROUNDS = 0.1
+# Late steps shorten their block or need one of their own, so they are collected at most this often.
+_LATE_INTERVAL_ROUNDS = 6
 
 
 class StepWriter(Collector):
@@ -46,7 +48,7 @@ class StepWriter(Collector):
         self._trainers = trainers
         # By the id of an open collection, the oldest base of its offers. A lender's later offers have later ones.
         self._base_step_counts: dict[int, int] = {}
-        self._lent_at = self._delayed_until = -math.inf
+        self._lent_at = self._delayed_until = self._late_collected_at = -math.inf
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
 
     def handle_offer(self, offer: EntryOffer) -> None:
@@ -112,6 +114,36 @@ class StepWriter(Collector):
         return offer.kind.model_digest != progress.origin_digest or progress.manifest.overlaps(offer.manifest)
 
     def _split_offers(self, kind: UploadKind, offers: Sequence[EntryOffer], min_count: int) -> list[list[EntryOffer]]:
+        """Late steps share a block with others only if either group would otherwise lack a full batch."""
+        late_ids, clock = self._find_late_author_ids(offers), self._context.clock
+        late = [each for each in offers if each.author.peer_id in late_ids]
+        others = [each for each in offers if each.author.peer_id not in late_ids]
+        fast_count = sum(not each.is_slow for each in others)
+        if late and fast_count and (fast_count >= min_count or len(offers) < min_count):
+            if clock.now < self._late_collected_at + _LATE_INTERVAL_ROUNDS * clock.period_s:
+                return self._split_by_speed(kind, others, min_count)
+            self._late_collected_at = clock.now
+            if len(late) >= min_count and fast_count >= min_count:
+                return [*self._split_by_speed(kind, others, min_count), late]
+        return self._split_by_speed(kind, offers, min_count)
+
+    def _find_late_author_ids(self, offers: Sequence[EntryOffer]) -> set[int]:
+        """Return the authors whose base is over K steps of each trainer old, and would raise a block's divisor.
+
+        A slow author has another block in any case, a stopping one cannot wait, and pairs needs no invitation.
+        """
+        progress, limit_rounds = self._replica.progress, self._context.settings.staleness_limit_rounds
+        min_step_count = progress.step_count - limit_rounds * len(self._trainers.list_responsive())
+        base_step_counts = {
+            each.author.peer_id: base.step_count
+            for each in offers
+            if each.announcement and (base := each.announcement.base) and base.step_count < min_step_count
+            if not (each.is_slow or each.capability is Capability.UNAVAILABLE or self._tasks.epochs)
+        }
+        divisor = self._predict_divisor(min_step_count) if base_step_counts else 0.0
+        return {key for key, each in base_step_counts.items() if find_peak_weight(progress.cohorts, each) > divisor}
+
+    def _split_by_speed(self, kind: UploadKind, offers: Sequence[EntryOffer], min_count: int) -> list[list[EntryOffer]]:
         """A fast trainer waits for slow ones only if its step could not be published otherwise."""
         fast, slow = separate_slow_offers(offers, 0)
         if not kind.needs_full_batch:
