@@ -9,6 +9,7 @@ counted 0.24 in the worst stripe and 0.32 on average, instead of 0.5. The releas
 
 **Fix.** A step is *late* if its base is over K steps of each present trainer old, and would raise the divisor. While others train, an owner collects late steps at most every 6 rounds.
 They get their own block if both groups fill a batch. The divisor's rule is unchanged. The same run then gave 0.41 and 0.42.
+Its weights were those of a fleet, in which a returning phone has 0.5% of the evening's. With equal weights, the mean stayed at 0.35, since the waiting phones are then much of the divisor.
 
 | Rejected | Why |
 |---|---|

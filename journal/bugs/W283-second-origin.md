@@ -59,9 +59,9 @@ See `test_sides_whose_origins_differ_in_one_stripe_are_averaged_in_none`.
 ## Still open
 
 - If no seed knows of the training and the newcomers have the same initial model, nothing distinguishes them from a side of a partition at the start. They count by their step weight.
-  No rule can tell them apart: the same headers and messages arise if the swarm splits before its first step, and then the promise is that average.
+  No rule can tell them apart: the same headers and messages arise if two sets start apart with one initial model, and then the promise is that average.
 - The losing side's final steps are dropped. They are deltas on another network, whose units are in another order, so neither adding nor averaging them keeps what they have learned.
-  Refusing to merge would keep both models, but connected peers would then never agree.
+  Refusing to merge would keep both models, but connected peers would then never agree. A digest of the initial model in the credentials could prevent the second origin instead; that was not tried.
 - Stripes choose independently. They can differ if the younger side has about twice the older one's steps, or if both started together and their stripes' first blocks had other authors.
   Letting stripe 0 decide was designed, but not built. Its verdict changes when a recent copy of the loser returns, and by then another stripe may have discarded that copy for good. So a peer would have to keep or refuse
   the loser's branches instead of merging them, which changes replication and receipts.

@@ -12,5 +12,7 @@
 **Fix.** The rule was replaced: see [the divisor of steps](../divisor.md), which also has the options that lost, the limits and the costs.
 
 **Still open.** An announcement that no live owner has, and a heavier step whose author cannot know of the first block yet. That entry's limits say why; each has a test that is expected to fail.
+Neither is impossible to fix, only costly. The first block after a failover could be divided by the weight of all trainers in the map of joins, which would cover all but first and heavier steps,
+and waste that round whenever most phones sleep. A step could always count with at most its announced weight. Neither was tried on real processes.
 
 **Test.** `tests/protocol/test_announcements.py` and `tests/model/test_step_model.py`.

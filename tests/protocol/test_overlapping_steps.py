@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.protocol.faults import get_value, wait_for_phase
+from tests.protocol.faults import expect_failure, get_value, wait_for_phase
 from tests.protocol.test_announcements import announce_steps, finish_jobs, save_steps, start_swarm
 
 
@@ -53,3 +53,15 @@ def test_a_step_is_announced_while_the_previous_one_waits_for_its_first_offer(ev
     announce_steps(swarm, "ab", 10.0)
     finish_jobs(swarm, "ba", 10.0)
     assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+@expect_failure("H481: a step counts with the lesser of its own weight and the announced one")
+def test_steps_whose_weights_alternate_move_the_model_by_their_mean():
+    swarm = start_swarm()
+    for index in range(6):
+        for name, weight in zip("ab", (1.0, 9.0) if index % 2 else (9.0, 1.0), strict=True):
+            save_steps(swarm, name, weight=weight)
+            announce_steps(swarm, name, weight)
+        swarm.run_rounds(1)
+    swarm.run_rounds(3)
+    assert get_value(swarm, "owner") == pytest.approx(6, rel=0.1)
