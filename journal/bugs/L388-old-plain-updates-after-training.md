@@ -12,4 +12,7 @@ directory may return. If the old side has trained too, its model is a sum of ste
 
 **What changed.** The receipts of such a directory have `is_scale_exact=False`, and never become final. Its updates that it had not sent count whole.
 
+That holds only if the old side has no steps. If it submits both kinds without a `Trainer`, its receipts become final and exact. In two rollouts on real processes under kills and pauses, its plain updates then counted 0.6 to 1.6 times,
+also some from before the first upgrade, which the first upgraded directories held unevenly. In pairs, the last four updates of a directory with an older model than its partner's did not count at all.
+
 **Test.** `test_plain_updates_of_the_old_side_count_whole_after_the_new_side_has_trained` is expected to fail.

@@ -48,6 +48,16 @@ def test_the_old_sides_training_counts_whichever_directory_brings_it(order):
     assert (progress - start) / (get_old_progress(rollout, "b") - start) > 0.85
 
 
+def test_a_plain_update_during_the_rollout_of_a_trained_swarm_counts_by_the_whole_weight():
+    rollout = start_rollout(61, "db")
+    rollout.swarm.submit_update("d", rollout.flatten_tensor("d", np.resize(NEW_STEP, 12)))
+    rollout.wait_for_agreement()
+    upgrade_peers(rollout, sorted(rollout.weights.keys() - set("db")))
+    rollout.swarm.run_rounds(10)
+    expected = rollout.weights["d"] / sum(rollout.weights.values())
+    assert rollout.wait_for_agreement()[1] == pytest.approx(expected, rel=1e-2)
+
+
 def test_a_long_training_on_the_new_side_outweighs_a_short_one_on_the_old():
     rollout = start_rollout(18, "bd")
     for _ in range(40):

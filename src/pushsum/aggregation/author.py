@@ -21,6 +21,7 @@ from pushsum.accounts.grid import (
     has_excess_remainder,
     round_update,
 )
+from pushsum.accounts.joins import JoinId
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.records import (
     EntriesCounted,
@@ -39,6 +40,7 @@ from pushsum.accounts.sums import (
     SumHeader,
     Term,
     add_masses,
+    create_zero_mass,
     merge_heights,
 )
 from pushsum.aggregation.collector import compute_repeat_interval_s
@@ -300,12 +302,17 @@ class Author:
         return is_unchanged
 
     def _adopt_trained_model(self) -> None:
-        """Replace a joined model that does not count yet, of which only the weight would, and dilute the updates."""
+        """Replace a joined model that does not count yet, of which only the weight would, and dilute the updates.
+
+        An entry of an upgraded directory is no join. Its weight was in the swarm before the updates, so it adopts none.
+        """
         context, index = self._context, self._stripe.index
         for entry in self.log.entries if self._replica.progress.branches else ():
             is_uncounted = not entry.entry_id.is_in(self._replica.accounts.total.manifest)
             if entry.lane is Lane.SHARED_MODEL or (entry.lane is Lane.MODEL and is_uncounted):
-                lane, values = compute_adoption(context.state, index)
+                author_id = entry.entry_id.author_id
+                is_join = author_id == context.state.peer_id or JoinId(author_id) in context.state.joins
+                lane, values = compute_adoption(context.state, index) if is_join else (Lane.MODEL, create_zero_mass())
                 data = round_mass(context, index, values * to_float(entry.weight_units))
                 if (lane, data) != (entry.lane, entry.data):
                     context.write(JoinAdopted(index, entry.entry_id, lane, data), False)
