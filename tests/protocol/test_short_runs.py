@@ -3,7 +3,7 @@
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
-from tests.protocol.faults import for_each_mixing, is_published, set_owner
+from tests.protocol.faults import expect_failure, for_each_mixing, is_published, set_owner
 from tests.protocol.scenarios import install_settings
 from tests.protocol.support import (
     assert_converges_to,
@@ -93,11 +93,24 @@ def test_an_overdue_witness_spares_an_owner_its_own_wait():
     assert len(owner_ids) == count_accounts(swarm, "b") <= 2
 
 
-def test_a_leaver_passes_on_the_account_of_its_earlier_run():
+@pytest.mark.parametrize(
+    ("witness_names", "is_overdue"),
+    [
+        ("bc", False),
+        ("b", True),
+        pytest.param("b", False, marks=expect_failure("H369: the leaver may be a restored snapshot")),
+    ],
+)
+def test_a_leaver_passes_on_the_account_of_its_earlier_run(witness_names, is_overdue):
     swarm = create_sleeping_swarm()
-    start_peers(swarm, "ab")
+    if is_overdue:
+        start_peers(swarm, "bc")
+        swarm.run_rounds(5)
+        stop_peers(swarm, "bc")
+        swarm.run_rounds(MAX_WAIT_ROUNDS)
+    start_peers(swarm, "a" + witness_names)
     complete_handover(swarm, "a", is_permanent=True)
-    start_peers(swarm, "cde")
+    start_peers(swarm, [name for name in "cde" if name not in witness_names])
     assert_converges_to(swarm, 1.0)
     swarm.run_rounds(4)
     assert count_accounts(swarm, "b") == 1
