@@ -14,6 +14,7 @@ from tests.protocol.support import (
     submit_update,
     sum_counter,
 )
+from tests.protocol.test_short_runs import start_peers, stop_peers
 
 
 def fork_account(seed, *, is_transferred):
@@ -130,3 +131,89 @@ def test_two_copies_that_reach_the_same_height_both_keep_their_updates():
     assert swarm.devices["b"].state.replica.accounts[0].heights == swarm.devices["c"].state.replica.accounts[0].heights
     swarm.network.heal()
     assert_converges_to(swarm, 4.0)
+
+
+def test_a_void_entry_of_a_copy_does_not_take_rescued_entries_along():
+    swarm = create_swarm("abcde", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
+    set_owner(swarm, "a")
+    backups = {name: swarm.take_backup(name) for name in "abc"}
+    swarm.submit_update("d", {"w": np.full(8, 5.0)})
+    assert_converges_to(swarm, 2.0)
+    restore_snapshots(swarm, backups)
+    swarm.submit_update("b", {"w": np.full(8, 10.0)})
+    swarm.run_rounds(12)
+    swarm.network.heal()
+    assert_converges_to(swarm, 4.0)
+    set_owner(swarm, "a")
+    swarm.add_host("z", "ab")
+    swarm.network.set_partition("de")
+    swarm.submit_update("e", {"w": np.full(8, 5.0)})
+    swarm.restore_backup(swarm.take_backup("e"), "z").start()
+    swarm.run_rounds(15)
+    assert get_value(swarm, "a") == get_value(swarm, "d") == pytest.approx(5.0, abs=0.01)
+    swarm.network.heal()
+    assert_converges_to(swarm, 5.0)
+
+
+def run_peers(swarm, names, round_count):
+    start_peers(swarm, names)
+    swarm.run_rounds(round_count)
+    stop_peers(swarm, names)
+
+
+def leave_with_restored_snapshot(*, is_overdue):
+    """The restored owner "a" meets only "c" before it leaves, while "d" sleeps. Each of three updates adds 1."""
+    swarm = create_swarm("abcde", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
+    set_owner(swarm, "a")
+    stop_peers(swarm, "bce")
+    if is_overdue:
+        swarm.network.set_partition("bc")
+        run_peers(swarm, "bc", 5)
+        swarm.network.heal()
+        swarm.run_rounds(365)
+    backup = swarm.take_backup("a")
+    swarm.submit_update("d", {"w": np.full(8, 5.0)})
+    swarm.run_rounds(5)
+    swarm.devices["d"].stop()
+    swarm.restore_backup(backup, "a", keeps_identity=True).start()
+    swarm.devices["c"].start()
+    complete_handover(swarm, "a", is_permanent=True)
+    start_peers(swarm, "be")
+    for _ in range(2):
+        swarm.submit_update("b", {"w": np.full(8, 5.0)})
+        swarm.run_rounds(10)
+        for name in "bce":
+            restart_peer(swarm, name)
+        swarm.run_rounds(10)
+    swarm.devices["d"].start()
+    swarm.run_rounds(20)
+    return swarm
+
+
+@pytest.mark.parametrize(
+    "is_overdue", [False, pytest.param(True, marks=expect_failure("L500: an overdue peer trusts any witness"))]
+)
+def test_a_restored_owner_that_leaves_while_others_sleep_loses_none_of_their_updates(is_overdue):
+    assert get_value(leave_with_restored_snapshot(is_overdue=is_overdue), "d") == pytest.approx(4.0, abs=0.01)
+
+
+@expect_failure("L500: an overdue peer doubts none of its resumed entries")
+def test_the_pending_update_of_a_restored_phone_counts_once_in_a_sleeping_swarm():
+    swarm = create_swarm("abcdefg", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
+    set_owner(swarm, "a")
+    stop_peers(swarm, "abcdefg")
+    run_peers(swarm, "bcd", 8)
+    swarm.run_rounds(365)
+    start_peers(swarm, "d")
+    swarm.submit_update("d", {"w": np.full(8, 7.0)})
+    stop_peers(swarm, "d")
+    backup = swarm.take_backup("d")
+    start_peers(swarm, "b")
+    swarm.submit_update("b", {"w": np.full(8, 14.0)})
+    stop_peers(swarm, "b")
+    run_peers(swarm, "bcd", 15)
+    swarm.restore_backup(backup, "d", keeps_identity=True)
+    run_peers(swarm, "ad", 15)
+    start_peers(swarm, "abcdefg")
+    swarm.run_rounds(30)
+    assert get_value(swarm, "a") == pytest.approx(4.0, abs=0.01)

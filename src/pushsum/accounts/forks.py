@@ -29,6 +29,10 @@ from pushsum.accounts.sums import (
 )
 from pushsum.base.arrays import Bounds
 
+# Authors doubt `UNKNOWN_ACCOUNT_ID` at height 1. No entry of theirs may share a rescued sum, since nobody retries the
+# rescued entries if that entry makes it void.
+_RESCUED_DOUBT_HEIGHT = 2
+
 
 @dataclass(frozen=True, slots=True)
 class ForkPoint:
@@ -100,9 +104,8 @@ def compute_rescued_sum(
             shared = shared and replace(shared, weight_units=shared.weight_units - point.shared_weight_units)
     model_mass = add_masses(model_mass, shared.compute_mass()) if shared else model_mass
     weight_units = total.header.weight_units - sum(each.weight_units for each in common)
-    header = SumHeader(
-        rest, weight_units, {UNKNOWN_ACCOUNT_ID: 1}, total.header.author_weight_units, total.header.open_joins
-    )
+    doubts = {UNKNOWN_ACCOUNT_ID: _RESCUED_DOUBT_HEIGHT}
+    header = SumHeader(rest, weight_units, doubts, total.header.author_weight_units, total.header.open_joins)
     return Sum(header, compact_mass(mass), compact_mass(model_mass))
 
 

@@ -17,7 +17,7 @@ from weakref import ref
 
 from pushsum.accounts.account import AccountSet, Block, Head
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, Heights, Lane, Sum, encode_mass, encode_values
+from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, UNKNOWN_ACCOUNT_ID, Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.accounts.version import Version
 from pushsum.aggregation.author import is_outdated_join
 from pushsum.aggregation.collector import Collector, OpenCollection
@@ -329,9 +329,10 @@ class Ownership:
         doubted_ids, own_sums = total.header.doubts.keys(), accounts.by_id[collection.account_id].tentative
         dropped_keys, promoted_keys = self._replica.decide_tentative_sums(collection.account_id)
         keys = [key for key, each in own_sums.items() if each.header.doubts.keys() == doubted_ids]
-        # A later end of the doubt about resumed entries must not postpone an earlier one.
-        end_round = total.header.doubts.get(RESUMED_ACCOUNT_ID)
-        keys = [each for each in keys if own_sums[each].header.doubts.get(RESUMED_ACCOUNT_ID) == end_round]
+        # A later end of the doubt about resumed entries must not postpone an earlier one. A rescued sum takes no entry.
+        for doubted_id in (RESUMED_ACCOUNT_ID, UNKNOWN_ACCOUNT_ID):
+            height = total.header.doubts.get(doubted_id)
+            keys = [each for each in keys if own_sums[each].header.doubts.get(doubted_id) == height]
         # Joins share none with updates, whose replacement would take their weight out of the divisor.
         keys = [each for each in keys if bool(own_sums[each].header.weight_units) == bool(total.header.weight_units)]
         # A held batch has members without doubts, which a void or a replacement of another batch must not affect.

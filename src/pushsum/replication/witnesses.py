@@ -73,7 +73,7 @@ class Witnesses:
         )
 
     def advance(self, *, is_alone: bool, is_leaving: bool) -> None:
-        """A peer that `is_leaving` has no later run, so any witness suffices for passing its accounts on."""
+        """A peer that `is_leaving` has no later run, so it waits for a confirmation that only needs time."""
         self._advance_witnessed_round()
         if not self.is_confirmed:
             self._advance_wait(is_alone=is_alone, is_leaving=is_leaving)
@@ -101,7 +101,7 @@ class Witnesses:
         wait = self._earlier_wait
         self.is_overdue |= any(each.is_overdue for each in profiles)
         self.is_overdue |= wait is not None and clock.local_time >= wait.started_at + max_wait_s
-        is_release_pending = bool(profiles) and (self.is_overdue or is_leaving)
+        is_release_pending = bool(profiles) and (self.is_overdue or (is_leaving and self._missing_units <= 0))
         if has_waited and (is_release_pending or wait is not None):
             self._release_accounts(0 if is_release_pending or wait is None else wait.last_account_id)
         for replica in self._replicas:
