@@ -7,10 +7,10 @@ The accounts stayed if their owner left.
 
 **Cause.** A restarted peer used its accounts only once it had met most of the weight, a confirmed witness, or 360 rounds of one run. None of that happens if most phones sleep and runs last minutes.
 
-**Fix.** The wait is saved, and [spans runs](../witnesses.md). A leaver passes its accounts on once it has caught up with any witness.
+**Fix.** The wait is saved, and [spans runs](../witnesses.md). A leaver passed its accounts on after any witness, until [L500](L500-restored-snapshot-in-a-sleeping-swarm.md).
 
 **Wrong guess.** That account ids grow with time. A crash sets the swarm round back, so a new id is now above all that its opener knows.
 
 **Test.** `tests/protocol/test_short_runs.py`. On real processes the download now grows 1.2 times.
 
-**Cost.** One saved field, and one in each report. An overdue or leaving peer trusts any member that it knew, so its restored snapshot forks its account sooner than before.
+**Cost.** One saved field, and one in each report. An overdue peer trusts any member that it knew, so its restored snapshot forks its account sooner than before.
