@@ -6,7 +6,7 @@
 |---|---|---|
 | Switching to `all` erased 90% of a final step. | A projection without row counts has no divisor, so the remainder was scaled by 0 and then cleared as sent. | Only sparse uploads and blocks touch the remainder. A step that cannot be sparse takes it along, in the record that saves the step. |
 | In pairs, or with `compress_steps=False`, it was never sent. | Only compressed uploads had it. | The same. |
-| `leave` lost it. | Nothing sent it. | A leaver saves an uncompressed step of zeros, and waits for that. |
+| `leave` lost it. | Nothing sent it. | A leaver saves a step of zeros, and waits for that. |
 | An author that learned of its step from a whole branch lost it, and that step's unsent rows. | A branch did not show which rows the block had. | The author saves the projection of each sparse upload. A branch has a digest of the projection of each author's last block. |
 | A lent step lost rows: 13% of the progress in the test. | Its block added them to the remainder, and the block of an earlier upload then cleared them as sent. | They wait beside the remainder until those uploads have ended. |
 | A step of zeros was never published. | Its grid was fixed when it was saved, before the previous block had left a remainder. It then refused every projection as too fine. | The grid follows the remainder at each offer. |
@@ -20,7 +20,7 @@ That step now has the base of the remainder's last step, so its divisor is at le
 **Test.** `tests/engine/test_step_remainder.py` and `tests/protocol/test_leaving_trainers.py`.
 
 **Cost.** Nothing under the defaults. With `sparse`, each upload syncs a record with its bitmap of rows, and a branch's header has 8 more bytes for each block that is an author's last.
-A leaver's last round is uncompressed for all trainers, and its `leave` times out while there is no full batch. Its step of zeros has a receipt, with an id that starts with `pushsum-remainder-`.
+A leaver's last round has [all rows](H520-sparse-leave-exceeds-reserve.md) for all trainers, and its `leave` times out while there is no full batch. Its step of zeros has a receipt, with an id that starts with `pushsum-remainder-`.
 
 **Open.** These still lose a remainder. No fix was tried for the last two.
 

@@ -37,6 +37,18 @@ def test_the_first_step_after_a_change_of_settings_has_the_remainder(fine_roundi
     assert measure_error(training, slice(None)) < 1e-3
 
 
+def test_the_remainder_is_published_although_another_trainer_keeps_all_blocks_uncompressed(fine_rounding):
+    training = Training(3)
+    training.train(3)
+    assert all(read_remainder(node).any() for node in training.nodes)
+    for _ in range(9):
+        for node in training.nodes:
+            training.submit_step(node, compress=node is not training.nodes[0])
+        training.wait_until_published()
+    assert not any(read_remainder(node).any() for node in training.nodes)
+    assert measure_error(training, slice(None)) < 1e-3
+
+
 def test_a_step_that_takes_the_remainder_along_has_the_divisor_of_its_rows(monkeypatch):
     """The remainder has the same correction from 10 steps, each of which was 1/201 of its block."""
     monkeypatch.setattr(rows, "SPARSE_ROW_FRACTION", 0.0)

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 
 from pushsum import Budget, BudgetError, InvalidInputError, PeerTimeoutError, StorageError, Trainer
+from pushsum.accounts.step_log import StepLog
 from pushsum.base.phases import Throttle
 from pushsum.core.state import CheckpointSaved
 from pushsum.core.writer import RecordWriter
@@ -250,6 +251,24 @@ def open_tracker(tmp_path, budget_clock):
 
 
 @pytest.mark.parametrize(
+    ("name", "counter_name"), [("network_bytes", "bytes_sent"), ("download_bytes", "bytes_received")]
+)
+def test_the_reserve_has_a_byte_a_parameter_for_a_leave_with_unsent_rows(open_tracker, name, counter_name):
+    tracker, counters = open_tracker(duration_s=NIGHT_S, is_paced=False, **{name: 50e6})
+    schema = TensorSchema.from_tensors(create_tensors(0))
+    state = create_state("swarm", schema, create_tensors(0)["w"], 1.0, adopt=False, rng=random.Random(0))
+    limits = []
+    for remainder in (np.zeros(0), np.ones(PARAMETER_COUNT)):
+        state.replica.step_logs[0] = StepLog(remainder=remainder)
+        tracker.measure_updates(types.SimpleNamespace(state=state))
+        limits.append(0)
+        while tracker.schedule.update_throttle(0) is Throttle.NONE:
+            counters[counter_name] = limits[-1] = limits[-1] + 1_000_000
+        counters[counter_name], tracker.schedule.is_throttled = 0, False
+    assert limits[0] - limits[1] == 5_000_000
+
+
+@pytest.mark.parametrize(
     ("name", "counter_name"),
     [("network_bytes", "bytes_sent"), ("download_bytes", "bytes_received"), ("disk_bytes", "disk_bytes_written")],
 )
@@ -386,7 +405,7 @@ def test_the_reserve_follows_the_measured_cost_of_an_update(open_tracker, budget
     limits = {"duration_s": NIGHT_S, "network_bytes": 50e6, "download_bytes": 50e6, "is_paced": False}
     tracker, counters = open_tracker(**limits)
     receipts, engine = types.SimpleNamespace(count=0), types.SimpleNamespace(find_published_index=lambda count: count)
-    state = types.SimpleNamespace(receipts=receipts, replica=types.SimpleNamespace(logs=[]))
+    state = types.SimpleNamespace(receipts=receipts, replica=types.SimpleNamespace(logs=[], step_logs=[]))
     node = types.SimpleNamespace(state=state, engine=engine, is_current=True)
     # Catching up is no part of an update's cost.
     counters["bytes_received"] = 8_000_000

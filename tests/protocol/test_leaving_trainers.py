@@ -50,6 +50,17 @@ def test_the_unsent_rows_of_a_leaver_count_once_and_wait_for_a_full_batch(swarm)
     assert measure_rare_rows(swarm) == pytest.approx(1 / len(NAMES), rel=0.02)
 
 
+def test_the_step_of_a_leaver_is_compressed_and_its_block_has_all_rows(swarm):
+    leaver = swarm.devices["a"]
+    leaver.hand_over(is_permanent=True)
+    swarm.run_rounds(1)
+    (entry,) = leaver.state.replica.step_logs[0].entries
+    assert entry.rms
+    submit_steps(swarm, NAMES[1:], "last")
+    wait_until(swarm, lambda: leaver.node is None)
+    assert swarm.devices["b"].get_estimate().tensors["w"][RARE_ROWS].mean(axis=1).min() > 0.15
+
+
 def test_suspend_keeps_the_unsent_rows_and_saves_no_step(swarm):
     complete_handover(swarm, "a", is_permanent=False)
     swarm.devices["a"].start()

@@ -1,15 +1,20 @@
 """The replay of steps that disk format 3 has added up, dropped together, or taken for those of another model."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from pushsum.accounts.author_divisors import AuthorDivisors
 from pushsum.accounts.author_log import EntryId
 from pushsum.accounts.branches import BranchHead, BranchHeader, ChainTotal
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.origins import BranchOrigin
-from pushsum.accounts.records import BranchInstalled, StepDropped, StepSaved, StepsUploaded
+from pushsum.accounts.parts import Part
+from pushsum.accounts.records import BranchInstalled, StepDropped, StepSaved, StepsUploaded, apply_record
 from pushsum.accounts.state import create_state
 from pushsum.accounts.step_log import StepEntry
+from pushsum.accounts.step_remainder import can_move_remainder, finish_sparse_uploads
 from pushsum.accounts.sums import decode_mass, encode_mass
 from pushsum.accounts.value_grid import encode_branch_values
 from pushsum.base.weights import to_units
@@ -41,6 +46,27 @@ def test_a_sum_of_steps_gets_the_weight_of_its_heaviest():
     assert decode_mass(last.data, BOUNDS).tolist() == [0, 0, 0, 0, 1000, 10, 0, 0]
     assert last.weight_units == to_units(1000.0)
     assert not any(each.is_scale_exact for each in state.receipts.recent.values())
+
+
+def test_a_remainder_stays_out_of_later_steps_while_a_pending_one_may_have_uploaded_it():
+    state = replay_steps([1.0, 1.0])
+    state.replica.step_logs[0] = replace(state.replica.step_logs[0], remainder=np.ones(8, np.float32))
+    log = convert_state(state).replica.step_logs[0]
+    for update_index in (1, 2):
+        assert not can_move_remainder(log)
+        log = finish_sparse_uploads(log.drop_step(update_index, PEER_ID))
+    assert can_move_remainder(log) and log.remainder.tolist() == [1] * 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L522: format 3 has no projection of an upload")
+def test_a_remainder_survives_a_branch_with_a_step_that_format_3_has_uploaded():
+    state = replay_steps([1.0], StepsUploaded(0, EntryId(PEER_ID, 0, 1)))
+    state.replica.step_logs[0] = replace(state.replica.step_logs[0], remainder=np.ones(8, np.float32))
+    state, manifest = convert_state(state), Manifest.from_parts([Part(PEER_ID, 0, 1)])
+    divisors = AuthorDivisors().add_block(Manifest(), manifest, manifest, 1.0, projection_digest=1)
+    header = BranchHeader(BranchHead(5, 2, 9), {5: ChainTotal(2)}, manifest, author_divisors=divisors)
+    apply_record(state.replica, BranchInstalled(0, header, encode_branch_values(np.zeros(8), BOUNDS)))
+    assert len(state.replica.step_logs[0].remainder)
 
 
 def test_steps_that_shared_an_upload_are_dropped_together():

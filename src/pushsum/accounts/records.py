@@ -181,8 +181,6 @@ class PeerIdReplaced:
 class StepSaved:
     stripe_index: int
     entry: StepEntry
-    # Whether the mass of `entry` includes `StepLog.remainder`.
-    has_remainder: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -406,8 +404,8 @@ def _apply_step_record(
     index = record.stripe_index
     stripe, log, progress = state.stripes[index], state.step_logs[index], state.progress[index]
     match record:
-        case StepSaved(_, entry, has_remainder):
-            state.step_logs[index] = (log.drop_remainder() if has_remainder else log).add_entry(entry)
+        case StepSaved(_, entry):
+            state.step_logs[index] = (log.drop_remainder() if entry.has_remainder else log).add_entry(entry)
         case SparseUploadSent(_, upload):
             state.step_logs[index] = step_remainder.add_sparse_upload(log, upload)
         case StepsUploaded(_, entry_id):

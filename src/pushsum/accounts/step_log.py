@@ -58,6 +58,8 @@ class StepEntry:
     prefix_stop: Label = 0
     # None if it was saved in disk format 3.
     base: StepBase | None = None
+    # Whether `data` includes what was `StepLog.remainder`.
+    has_remainder: bool = False
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""
@@ -127,10 +129,17 @@ class StepLog:
     lent_rows: Array = field(default_factory=create_zero_mass)
     # The `StepBase.step_count` of the last steps that have added to `remainder`.
     remainder_step_count: int = 0
+    # The number of steps that were saved since a sparse block last had one.
+    steps_since_sparse_block: int = 0
 
     def add_entry(self, entry: StepEntry) -> "StepLog":
-        entries = *self.entries, replace(entry, start=self.issued_label)
-        return replace(self, entries=entries, issued_label=entry.stop, last_step_block_count=entry.base_block_count)
+        return replace(
+            self,
+            entries=(*self.entries, replace(entry, start=self.issued_label)),
+            issued_label=entry.stop,
+            last_step_block_count=entry.base_block_count,
+            steps_since_sparse_block=self.steps_since_sparse_block + 1,
+        )
 
     def find_entry(self, update_index: int) -> StepEntry | None:
         entries = (each for each in self.entries if each.update_indexes[0] <= update_index <= each.update_indexes[1])

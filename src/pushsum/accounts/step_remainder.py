@@ -26,6 +26,8 @@ MAX_REMAINDER_AGE_BLOCKS = 64
 # Once the divisor falls, a remainder moves the model at most this many times as far as it would have in its own blocks.
 MAX_REMAINDER_GAIN = 1.5
 _MAX_SPARSE_UPLOAD_COUNT = 32
+# Another trainer's steps can keep every block from being sparse. After this many steps, the next takes the remainder.
+_MAX_STEPS_SINCE_SPARSE_BLOCK = 8
 
 
 def compute_remainder_factor(log: StepLog, divisor: float) -> float:
@@ -39,6 +41,10 @@ def compute_remainder_factor(log: StepLog, divisor: float) -> float:
 def can_move_remainder(log: StepLog) -> bool:
     """Return whether there is a remainder, and no upload that may still be published has rows of it."""
     return bool(len(log.remainder)) and not log.sparse_uploads
+
+
+def is_remainder_overdue(log: StepLog) -> bool:
+    return log.steps_since_sparse_block >= _MAX_STEPS_SINCE_SPARSE_BLOCK + len(log.entries)
 
 
 def add_sparse_upload(log: StepLog, upload: SparseUpload) -> StepLog:
@@ -55,6 +61,7 @@ def keep_unsent_rows(log: StepLog, author_id: int, added: Manifest, projector: P
     entries = list_added_entries(log, added)
     if not (entries or added.get_stop(author_id)) or not (divisor := projector.projection.divisor):
         return log
+    log = replace(log, steps_since_sparse_block=0)
     is_lent, mask = any(entry.is_lent for entry in entries), projector.build_mask()
     if mask.all():
         return log if is_lent else replace(log, remainder=create_zero_mass())

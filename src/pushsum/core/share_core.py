@@ -268,7 +268,7 @@ class ShareCore:
         return receipt
 
     def _save_remainder_step(self) -> None:
-        """Save an uncompressed step of zeros if earlier steps have unsent rows, which it takes along.
+        """Save a step of zeros if earlier steps have unsent rows, which it takes along.
 
         Only a current peer knows whether those rows are stale.
         """
@@ -276,7 +276,8 @@ class ShareCore:
             return
         if (step_weight := self.node.engine.steps.find_remainder_weight()) is not None:
             delta, update_id = np.zeros(self.schema.size, np.float32), f"pushsum-remainder-{self.state.receipts.count}"
-            self._save_update(delta, update_id, compute_update_digest(delta, True), step_weight)
+            digest = compute_update_digest(delta, True)
+            self._save_update(delta, update_id, digest, step_weight, compress=True, needs_all_rows=True)
 
     def _save_update(
         self,
@@ -287,6 +288,7 @@ class ShareCore:
         compress: bool = False,
         base_round_index: int | None = None,
         form_id: str | None = None,
+        needs_all_rows: bool = False,
     ) -> Receipt:
         """Save a step, or a plain update if `step_weight` is None."""
         node, update_index, scale = self.node, self.state.receipts.count + 1, 1.0
@@ -294,7 +296,12 @@ class ShareCore:
             steps, compress = node.engine.steps, compress and not node.engine.is_alone
             saved_weight = steps.limit_weight(step_weight, base_round_index)
             scale = steps.save_step(
-                delta, update_index, step_weight, compress=compress, base_round_index=base_round_index
+                delta,
+                update_index,
+                step_weight,
+                compress=compress,
+                base_round_index=base_round_index,
+                needs_all_rows=needs_all_rows,
             )
             node.writer.write_record(StepPending(update_id, saved_weight, steps.last_label))
         else:

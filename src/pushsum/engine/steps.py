@@ -7,7 +7,7 @@ import numpy as np
 
 from pushsum.accounts.joins import MAX_JOIN_VERSION
 from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
-from pushsum.accounts.step_remainder import can_move_remainder
+from pushsum.accounts.step_remainder import can_move_remainder, is_remainder_overdue
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.base.limits import BoundedDict
@@ -115,11 +115,12 @@ class Steps:
         *,
         compress: bool = False,
         base_round_index: int | None = None,
+        needs_all_rows: bool = False,
     ) -> float:
         """Save a training step, and return the scale that it would have with the divisors of the last blocks.
 
         With `compress`, a block may have it rounded, and leave rows of it to this peer's later steps. A step
-        that cannot be sparse takes all such rows along.
+        that cannot be sparse, or has `needs_all_rows`, takes all such rows along.
         """
         if self._is_full:
             raise StepQueueFullError(
@@ -131,8 +132,10 @@ class Steps:
         context, state, weight_units = self._context, self._context.state, to_units(step_weight)
         bounds = state.schema.bounds
         compress = compress and context.settings.mixing != "pairs" and state.schema.size >= MIN_MODEL_SIZE
-        is_sparse = compress and context.settings.step_rows == "sparse"
-        has_remainders = [not is_sparse and can_move_remainder(log) for log in state.step_logs]
+        is_sparse = compress and context.settings.step_rows == "sparse" and not needs_all_rows
+        has_remainders = [
+            can_move_remainder(log) and (not is_sparse or is_remainder_overdue(log)) for log in state.step_logs
+        ]
         if any(has_remainders):
             delta = self._add_remainders(delta, step_weight, has_remainders)
         rms = compute_rms(delta, bounds) * step_weight

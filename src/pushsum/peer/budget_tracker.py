@@ -66,7 +66,7 @@ class BudgetTracker:
         self._saved, self._meter = self._resumed, UpdateMeter(self._resumed)
         # That of the run's first batch.
         self._initial_update_count: int | None = None
-        self._has_remainder = False
+        self._has_remainder = self._has_unsent_rows = False
         self._start_time = read_clock() - self._resumed.elapsed_s
         if budget.disk_bytes is not None:
             store.max_bytes_written = max(0.0, budget.disk_bytes - self._resumed.written_bytes)
@@ -103,8 +103,9 @@ class BudgetTracker:
         sent_bytes, received_bytes = self._meter.cost_bytes
         usage = self._saved._replace(update_sent_bytes=sent_bytes, update_received_bytes=received_bytes)
         has_remainder = any(len(log.stored_mass) for log in node.state.replica.logs)
-        if (usage, has_remainder) != (self._saved, self._has_remainder):
-            self._saved, self._has_remainder = usage, has_remainder
+        has_unsent_rows = any(len(log.remainder) for log in node.state.replica.step_logs)
+        if (usage, has_remainder, has_unsent_rows) != (self._saved, self._has_remainder, self._has_unsent_rows):
+            self._saved, self._has_remainder, self._has_unsent_rows = usage, has_remainder, has_unsent_rows
             self._create_schedule(self._schema, self._settings, is_throttled=self.schedule.is_throttled)
 
     def record_refused_opening(self) -> None:
@@ -124,6 +125,7 @@ class BudgetTracker:
             self._saved._replace(is_throttled=is_throttled),
             self._count_received_bytes,
             self._has_remainder,
+            self._has_unsent_rows,
         )
         self.schedule.is_exhausted = self.is_exhausted
         self._store.snapshot_limit_bytes = self.schedule.releasable_disk_bytes - self._resumed.written_bytes

@@ -59,11 +59,13 @@ class _Costs:
     opening: float = 0
     # Added to the reserve of a peer with a rounding remainder, whose two shares a leave sends.
     remainder: float = 0
+    # Added to the reserve of a peer whose steps have unsent rows, which a leave publishes in a block of all rows.
+    unsent_rows: float = 0
 
 
 _COSTS = {
-    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8, remainder=2.1),
-    "download_bytes": _Costs(burst=8, reserve=2, margin=0.25, minimum=8),
+    "network_bytes": _Costs(burst=8, reserve=8, margin=0.25, minimum=8, remainder=2.1, unsent_rows=1),
+    "download_bytes": _Costs(burst=8, reserve=2, margin=0.25, minimum=8, unsent_rows=1),
     # The minimum also covers opening and one snapshot, without which the log would grow from run to run.
     "disk_bytes": _Costs(burst=16, reserve=16, margin=4, minimum=36, opening=8.5),
 }
@@ -219,6 +221,7 @@ class BudgetSchedule:
         usage: BudgetUsage | None = None,
         read_received_bytes: Callable[[], int] = lambda: 0,
         has_remainder: bool = False,
+        has_unsent_rows: bool = False,
     ) -> None:
         scale, usage = _compute_cost_scale(schema, settings), usage or BudgetUsage(budget.duration_s)
         self._accounts = {
@@ -230,7 +233,7 @@ class BudgetSchedule:
                 read_spent_bytes,
                 opening_bytes if budget.is_paced else math.inf,
                 update_bytes,
-                has_remainder * _COSTS[name].remainder * schema.size,
+                (has_remainder * _COSTS[name].remainder + has_unsent_rows * _COSTS[name].unsent_rows) * schema.size,
             )
             for name, read_spent_bytes, opening_bytes, update_bytes in (
                 ("network_bytes", read_sent_bytes, 0, usage.update_sent_bytes),

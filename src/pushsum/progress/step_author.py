@@ -145,8 +145,9 @@ class StepAuthor:
             tuple(peaks.tolist()),
             rms=upload_rms,
             base=base,
+            has_remainder=has_remainder,
         )
-        context.save_record(StepSaved(index, entry, has_remainder))
+        context.save_record(StepSaved(index, entry))
         self._unsent_indexes = indexes
 
     def take_offer(self, offerer: Offerer) -> EntryOffer | None:
@@ -170,7 +171,8 @@ class StepAuthor:
             return offer
         self._is_slow = offerer.is_slow
         rms = predict_sparse_rms(context.state, self._stripe.index, combine_rms(entries))
-        return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(rms))
+        needs_all_rows = any(each.has_remainder for each in entries)
+        return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(rms), needs_all_rows=needs_all_rows)
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
         is_repeated = self._loan is not None and self._loan.collection_id == collection.collection_id

@@ -173,7 +173,8 @@ class StepWriter(Collector):
         levels = [each.step_levels for each in offers]
         bases = (each.announcement.base for each in offers if each.announcement)
         base_step_count = min((each.step_count for each in bases if each), default=self._replica.progress.step_count)
-        divisor = self._predict_divisor(base_step_count) if self._context.settings.step_rows == "sparse" else None
+        is_sparse = self._context.settings.step_rows == "sparse" and not any(each.needs_all_rows for each in offers)
+        divisor = self._predict_divisor(base_step_count) if is_sparse else None
         max_weight = max((each.step_weight for each in offers), default=0.0)
         projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, divisor)
         super()._start_collection(replace(kind, has_lenders=has_lenders, projection=projection), offers, outsiders)

@@ -60,6 +60,8 @@ class EntryOffer:
     step_levels: bytes = b""
     # Only for the author's own steps.
     announcement: Announcement | None = None
+    # Whether its steps include the author's remainder, so that a sparse block would return most of that to it.
+    needs_all_rows: bool = False
 
     def check_invariants(self) -> None:
         if (self.kind.lane is Lane.METRIC) != (self.metrics is not None):
