@@ -56,5 +56,8 @@ No rule can have all three of these: each row counts once, no row overshoots, an
 and makes the same correction, so together they are twice the optimum. Either one is discarded, or the first phone sends all its rows before it sleeps.
 A large fleet has a job that ends in every round, and a batch shares its rows, so every block would then have all rows. That is `step_rows=all`, the default.
 
+**Left to try.** That argument shows a cost, and not that no fix exists. `suspend` could publish the remainder as `leave` does, in a [block of all rows](H520-sparse-leave-exceeds-reserve.md).
+A small fleet would keep its sparse blocks between the ends of jobs. A large one could collect the ending jobs separately, which would keep the other uploads sparse, though not the downloads.
+
 **Tests.** `test_rare_rows_that_all_trainers_start_to_push_do_not_overshoot`, `test_rows_that_all_trainers_start_to_change_are_in_every_later_block`,
 `test_the_remainder_of_a_trainer_that_has_stopped_is_dropped`.
