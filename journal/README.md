@@ -29,6 +29,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Generations and budgets on shares](generations-and-budgets-on-shares.md) | How does a model switch, and what does a budget pay for? |
 | | [Metrics in batches](metrics-in-batches.md) | How are fleet metrics added exactly, and masked? |
 | | [Coefficient oracle](coefficient-oracle.md) | How does the simulator know how often each update counts? |
+| | [The step oracle](step-oracle.md) | How does the simulator check divisors, merges and the receipts of steps? |
 | | [Receipts oracle](receipts-oracle.md) | How is a real run judged when a destroyed disk may lose updates? |
 | | [Catching up](catching-up.md) | What does a phone download, write and hold? |
 | | [Failover time](failover-time.md) | How soon is a dead or slow owner replaced? |
