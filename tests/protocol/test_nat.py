@@ -118,14 +118,20 @@ def test_phones_reconnect_after_losing_every_connection_silently(nat_kind, injec
 
 
 def test_keepalives_renew_mappings_that_are_shorter_than_a_round():
+    def list_connections():
+        connections = ((name, each) for name in swarm.devices for each in get_node(swarm, name).overlay.connections)
+        return {(name, each.contact.peer_id, each.connection_id) for name, each in connections}
+
     swarm = create_nat_swarm("home", 5, round_period_s=60.0, stripe_count=6)
     swarm.network.links = replace(swarm.network.links, mapping_lifetime_s=30.0)
     swarm.run_rounds(10)
-    punch_count = sum_counter(swarm, "connections_punched")
+    punch_count, earlier = sum_counter(swarm, "connections_punched"), list_connections()
     for index in range(10):
         submit_update(swarm, "phone0", 6.0)
         assert assert_converges_to(swarm, 2.0 + index) <= 2
-    assert sum_counter(swarm, "connections_punched") == punch_count
+    # Two phones may meet for the first time in a batch. No connection is punched again.
+    assert earlier <= list_connections()
+    assert sum_counter(swarm, "connections_punched") - punch_count == len(list_connections() - earlier)
 
 
 @pytest.mark.parametrize("seed", range(2))
