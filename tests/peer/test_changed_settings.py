@@ -29,12 +29,8 @@ def test_a_budget_follows_the_signed_settings(swarm, open_peer):
     with open_peer("phone", budget=BUDGET) as phone:
         phone.install_settings(sign_text(swarm, COSTLY_SETTINGS))
         wait_until(lambda: phone.get_status().is_budget_spent)
-    # The peer must open to receive a reversal, unless the application's own credentials have those settings.
-    with open_peer("phone", budget=BUDGET) as phone:
-        assert phone.get_settings().swarm.mixing == "pairs"
-        wait_until(lambda: phone.get_status().is_budget_spent)
     with pytest.raises(InvalidInputError, match="too small"):
-        open_peer("phone", budget=BUDGET, credentials=swarm.enroll_device())
+        open_peer("phone", budget=BUDGET)
 
 
 def test_an_audit_uses_the_configured_departure_timeout(swarm_factory, open_peer):

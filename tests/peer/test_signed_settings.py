@@ -1,5 +1,6 @@
 """Signed settings among running peers."""
 
+import contextlib
 import re
 import shutil
 
@@ -150,4 +151,10 @@ def test_settings_that_raise_a_budgets_minimum_do_not_keep_a_peer_from_their_rev
     with open_peer("phone", seeds=[host.address], **options) as phone:
         phone.install_settings(sign_text(swarm, "round_period_s = 0.05\nmixing = 'pairs'"))
     host.install_settings(sign_text(swarm, "round_period_s = 0.05"))
-    wait_for_version([open_peer("phone", seeds=[host.address], **options)], 3)
+
+    def open_phone():
+        """An opening is refused if the reversal has not arrived during its first contact."""
+        with contextlib.suppress(InvalidInputError), open_peer("phone", seeds=[host.address], **options) as phone:
+            return phone.get_status().settings_version == 3
+
+    wait_until(open_phone)

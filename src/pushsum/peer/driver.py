@@ -119,6 +119,9 @@ class PeerDriver:
             raise
         try:
             await driver._wait_for_join(config)
+            # Only now, since the first contact may have brought a document that lowers the minimums again.
+            if config.budget:
+                config.budget.check_minimums(driver._core.state.get_newest_schema(), driver.settings)
         except BaseException as error:
             driver._record_failed_opening(error)
             await driver.close()

@@ -72,7 +72,7 @@ def load_state(
     state = store.recover()
     if state is not None:
         _check_resume(config, credentials, schema, state)
-        # Signed documents play no part: a peer that did not open could never receive the one that reverts them.
+        # Signed documents play no part yet: a peer that did not open could never receive the one that reverts them.
         if config.budget and (schema or not state.generation_number):
             config.budget.check_minimums(schema or state.schema, credentials.settings)
         return state
