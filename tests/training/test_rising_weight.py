@@ -1,0 +1,28 @@
+"""A trainer's `weight` rises after another step from its base has been published."""
+
+import pytest
+
+from tests.protocol.faults import expect_failure
+from tests.training.simulated_peer import Phone, create_swarm
+
+_KNOWN_BUG = expect_failure("W530: the assignment is taken for the start of the interval")
+
+
+@pytest.mark.parametrize("has_unpublished_step", [False, pytest.param(True, marks=_KNOWN_BUG)])
+def test_a_weight_that_rises_during_an_interval_keeps_the_mean_of_its_base(monkeypatch, has_unpublished_step):
+    swarm = create_swarm("abc")
+    first, second = Phone(monkeypatch, swarm, "a"), Phone(monkeypatch, swarm, "b")
+    for phone in (first, second):
+        phone.take_steps(1, 0.01)
+    for phone in (first, second):
+        phone.trainer.synchronize()
+    swarm.run_rounds(2)
+    base_value = swarm.devices["c"].get_estimate().tensors["w"][0]
+    if has_unpublished_step:
+        second.take_steps(1, 0.01)
+    first.take_steps(1)
+    swarm.run_rounds(3)
+    second.trainer.weight = 10
+    second.take_steps(1)
+    swarm.run_rounds(5)
+    assert swarm.devices["c"].get_estimate().tensors["w"][0] - base_value == pytest.approx(1, abs=0.02)
