@@ -55,3 +55,11 @@ Of 268 other seeds with lower thresholds, one missed a deadline behind such a pe
 - It follows neither compressed steps nor pairs, and does not notice a divisor that is too great.
 - Few seeds have a step that is certainly stale: 4 of these. The scripted test has one.
 - The check of `hold` still reads the counter `exposed_uploads`, and a divergence after a forked account still ends its seed.
+
+## Review
+
+An independent tester (a language model) read the exemptions. These remain to be narrowed:
+
+- The convergence check accepts any counted step whose receipt has an inexact scale of 0. W443 needs that only after a conflict of origins.
+- The time after a fault in which no announcement is demanded is at least 12 s, however short the rounds are.
+- A step has only one announcement, so the oracle cannot see W530.

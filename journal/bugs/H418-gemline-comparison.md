@@ -12,8 +12,9 @@
 | 19df4f7f | 1 | Crashed | | | |
 | 19df4f7f | 2 | 1.069 / 1.079 | 0.93 | 5.8, 3.7 | 306 |
 | 19df4f7f | 3 | 1.043 / 1.059 | 1.00 | 5.6, 3.7 | 51 |
+| 1533e1e7, with those fixes, on 27 cores of another such machine | 2 | 1.041 / 1.047 | 1.03 | 5.7, 3.7 | Not measured |
 
-**The loss.** Both new runs are worse than both old ones, by 1 to 5%. Only one seed has both, and its new run had the most contention, so the size is uncertain. The cause is not traced.
+**The loss.** The median of each new run is worse than both old ones. For seed 2 it is 2% worse, and 5% in the run with the most contention. The cause is not traced.
 The [divisor's costs](../divisor.md#cost) under churn would explain a part, and the former rule's overshoot may have helped the old runs. A tester also measured that a job's first round starts 0.3 to 0.65 rounds later than with 0.5.
 
 **The crash.** One run of each commit ended with "a training process exited with code -11", a segmentation fault. No stack was recorded, so it may be in PyTorch, the example or the trainer. Rerun with `PYTHONFAULTHANDLER=1`.
