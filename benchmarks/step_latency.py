@@ -22,6 +22,8 @@ def main() -> None:
     parser.add_argument("--parameters", type=int, default=16_384, help="their bytes are scaled to --full-parameters")
     parser.add_argument("--full-parameters", type=int, default=STEP_PARAMETER_COUNT, help="it sets the stripes too")
     parser.add_argument("--slow-fraction", type=float, default=0.0)
+    parser.add_argument("--slowdown", type=float, default=10.0, help="of the slow peers")
+    parser.add_argument("--slow-links-only", action="store_true", help="the slow peers' timers are normal")
     parser.add_argument("--link-mbit-s", type=float, default=20.0)
     parser.add_argument("--nat-mix", action="store_true")
     parser.add_argument("--seed", type=int, default=0)
@@ -32,6 +34,8 @@ def main() -> None:
         full_parameter_count=arguments.full_parameters,
         seed=arguments.seed,
         slow_fraction=arguments.slow_fraction,
+        slowdown=arguments.slowdown,
+        slows_links_only=arguments.slow_links_only,
         warmup_rounds=arguments.warmup_rounds,
         link_bits_per_s=arguments.link_mbit_s * 1e6,
         **(NAT_MIX if arguments.nat_mix else {}),

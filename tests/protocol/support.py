@@ -42,10 +42,12 @@ def create_swarm(
     return swarm
 
 
-def add_peer(swarm, name, value=1.0, *, seeds=None, is_dial_only=False, slowdown=1.0, nat_kind="none", **options):
+def add_peer(swarm, name, value=1.0, *, seeds=None, **options):
+    host_keys = options.keys() & {"is_dial_only", "slowdown", "link_slowdown", "nat_kind"}
+    host_options = {key: options.pop(key) for key in host_keys}
     if name not in swarm.hosts:
         listeners = [each for each, host in swarm.hosts.items() if host.is_public]
-        swarm.add_host(name, seeds or listeners[:3], is_dial_only=is_dial_only, slowdown=slowdown, nat_kind=nat_kind)
+        swarm.add_host(name, seeds or listeners[:3], **host_options)
     model = None if value is None else fill_tensor(swarm.workload.get_model(0), value)
     return swarm.add_peer(name, model=model, **options)
 

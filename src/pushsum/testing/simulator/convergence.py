@@ -43,6 +43,8 @@ class ConvergenceConfig:
     seed: int = 0
     slow_fraction: float = 0.0
     slowdown: float = 10.0
+    # Whether `slowdown` applies only to the links of the slow peers, whose timers are then normal.
+    slows_links_only: bool = False
     dial_only_fraction: float = 0.0
     # Peers behind NAT that can and cannot punch, and the fraction of pairs of the first kind that fail to.
     home_nat_fraction: float = 0.0
@@ -170,8 +172,10 @@ def create_swarm(config: ConvergenceConfig) -> Swarm:
             else ("none",)
         )
         swarm.traversal.punch_failure_fraction = config.punch_failure_fraction
+        factor = config.slowdown if is_slow else 1.0
+        slowdown, link_slowdown = (1.0, factor) if config.slows_links_only else (factor, 1.0)
         swarm.add_host(
-            name, seeds, nat_kind=nat_kind, is_dial_only=is_dial_only, slowdown=config.slowdown if is_slow else 1.0
+            name, seeds, nat_kind=nat_kind, is_dial_only=is_dial_only, slowdown=slowdown, link_slowdown=link_slowdown
         )
         if index < config.peer_count:
             listeners += [] if is_dial_only or nat_kind != "none" else [name]

@@ -36,7 +36,7 @@ from pushsum.wire.messages.calls import CHUNK_SIZE_BYTES
 _ROUTE_FAULT_NAMES = ("address_families", "blocked_pairs")
 BASIC_FAULT_NAMES = (*FAULTS, *_ROUTE_FAULT_NAMES, *SCHEDULES)
 # These change the swarm in which the faults strike. Each applies to half of the seeds, or to all if it is named.
-_VARIANT_NAMES = ("steps", "size_thresholds")
+_VARIANT_NAMES = ("steps", "size_thresholds", "slow_links")
 FAULT_NAMES = (*BASIC_FAULT_NAMES, *_VARIANT_NAMES)
 _ROUTE_FAULT_PROBABILITY = 0.1
 _PROTOCOL_LOGGER = logging.getLogger("pushsum")
@@ -94,7 +94,9 @@ def run_seed(
     rng = random.Random(seed)
     # A separate stream, so that a seed without a variant is the same with and without those in `fault_names`.
     variant_rng, probability = random.Random(f"variants {seed}"), 0.5 if set(fault_names) >= set(FAULT_NAMES) else 1.0
-    has_steps, has_thresholds = (variant_rng.random() < probability and each in fault_names for each in _VARIANT_NAMES)
+    has_steps = variant_rng.random() < probability and "steps" in fault_names
+    has_thresholds = variant_rng.random() < probability and "size_thresholds" in fault_names
+    has_slow_links = random.Random(f"slow links {seed}").random() < probability and "slow_links" in fault_names
     overrides = draw_thresholds(variant_rng) if has_thresholds else []
     schedule_name = _draw_schedule_name(rng, fault_names)
     may_hold = schedule_name is None and not has_steps
@@ -107,6 +109,7 @@ def run_seed(
     has_full_batches = has_steps and schedule_name is None and is_masked and rng.random() < 0.6
     overrides += [require_full_batches()] * has_full_batches
     faults.counts.update(steps=int(has_steps), size_thresholds=int(has_thresholds), full_batches=int(has_full_batches))
+    faults.counts["slow_links"] += has_slow_links
     swarm.scheduler.log_event("swarm", "thresholds", {name: value for _, name, value in overrides})
     failures: dict[str, str] = {}
     # Simulated peers warn of the faults that the search itself injects.
@@ -118,7 +121,8 @@ def run_seed(
                 swarm.scheduler.log_event("swarm", "schedule", schedule_name)
                 faults.counts[schedule_name] += 1
                 peer_count = rng.choice(SCHEDULES[schedule_name].peer_counts)
-                _add_peers(swarm, min(peer_count, _MAX_SCHEDULED_TRAINER_COUNT) if has_steps else peer_count)
+                peer_count = min(peer_count, _MAX_SCHEDULED_TRAINER_COUNT) if has_steps else peer_count
+                _add_peers(swarm, peer_count, faults.counts)
                 SCHEDULES[schedule_name].run(swarm, faults)
             elif has_steps:
                 _run_training(swarm, faults, rng, fault_names, has_full_batches=has_full_batches)
@@ -150,7 +154,7 @@ def run_seeds(
 def _run_random_faults(swarm: Swarm, faults: FaultSchedule, rng: random.Random, fault_names: Collection[str]) -> None:
     is_large = rng.random() < _LARGE_SWARM_PROBABILITY
     _schedule_route_faults(swarm, faults.counts, fault_names)
-    _add_peers(swarm, _LARGE_PEER_COUNT if is_large else rng.choice(_PEER_COUNTS))
+    _add_peers(swarm, _LARGE_PEER_COUNT if is_large else rng.choice(_PEER_COUNTS), faults.counts)
     # The oracle reads exact coefficients of updates in a trained swarm only if all joins precede the first step.
     if faults.step_fraction and rng.random() < 0.6:
         wait_for_convergence(swarm)
@@ -164,7 +168,7 @@ def _run_training(
     is_fleet = rng.random() < _FLEET_PROBABILITY
     faults.counts["sleeping_fleets"] += is_fleet
     _schedule_route_faults(swarm, faults.counts, fault_names)
-    _add_peers(swarm, _FLEET_PEER_COUNT if is_fleet else rng.choice(_TRAINER_COUNTS))
+    _add_peers(swarm, _FLEET_PEER_COUNT if is_fleet else rng.choice(_TRAINER_COUNTS), faults.counts)
     if rng.random() < 0.85:
         wait_for_convergence(swarm)
     jobs = TrainingJobs(swarm, faults, draw_profile(rng, is_mostly_asleep=is_fleet), _MAX_USED_STEP_MARKER_COUNT)
@@ -232,7 +236,7 @@ def _draw_swarm(
     return Swarm(replace(config, checks_steps=mixing != "pairs"), workload, scheduler)
 
 
-def _add_peers(swarm: Swarm, peer_count: int) -> None:
+def _add_peers(swarm: Swarm, peer_count: int, counts: Counter[str]) -> None:
     """Add two more hosts than peers. In a fifth of the seeds, one peer has most of the weight."""
     rng = swarm.rng
     # The staleness limit must span several periods of the slowest peer.
@@ -242,11 +246,15 @@ def _add_peers(swarm: Swarm, peer_count: int) -> None:
     swarm.traversal.punch_failure_fraction = rng.choice((0, 0.3))
     names = [f"host{index}" for index in range(peer_count + 2)]
     for index, name in enumerate(names):
+        seed_names = [FIRST_SEED_NAME, rng.choice(names)] if index or rng.random() < 0.5 else []
+        is_dial_only = index > 0 and rng.random() < dial_only_fraction
+        factor = 10.0 if rng.random() < slow_fraction else 1.0
         swarm.add_host(
             name,
-            [FIRST_SEED_NAME, rng.choice(names)] if index or rng.random() < 0.5 else [],
-            is_dial_only=index > 0 and rng.random() < dial_only_fraction,
-            slowdown=10.0 if rng.random() < slow_fraction else 1.0,
+            seed_names,
+            is_dial_only=is_dial_only,
+            slowdown=1.0 if counts["slow_links"] else factor,
+            link_slowdown=factor if counts["slow_links"] else 1.0,
             nat_kind=rng.choice(nat_kinds) if index else "none",
         )
     weights = [swarm.workload.get_weight(index) for index in range(peer_count)]
@@ -262,7 +270,7 @@ def _limit_model_scale(swarm: Swarm) -> None:
     """If all public peers are slow, relaying one block could otherwise take most of the convergence limit."""
     links, slowdown = (
         swarm.network.links,
-        min(each.config.slowdown for each in swarm.devices.values() if each.config.is_public),
+        min(each.config.total_slowdown for each in swarm.devices.values() if each.config.is_public),
     )
     stripe_bytes = 8 * swarm.schema.size * links.model_scale / swarm.config.stripe_count
     round_count = stripe_bytes * (len(swarm.hosts) - 1) * slowdown / _LINK_BYTES_PER_ROUND

@@ -12,7 +12,7 @@ _SAMPLE_ROUNDS = 0.25
 def measure_switch(swarm: Swarm, max_rounds: int) -> dict[str, float]:
     """Give a generation to the last fast peer. Bytes count until every peer is current in it; NaN is a timeout."""
     initial_counts = _read_bytes_sent(swarm)
-    swarm.publish_generation(min(reversed(swarm.devices), key=lambda name: swarm.hosts[name].slowdown))
+    swarm.publish_generation(min(reversed(swarm.devices), key=lambda name: swarm.hosts[name].total_slowdown))
     switch_rounds: dict[str, float] = {}
     current_rounds: dict[str, float] = {}
     round_count = 0.0

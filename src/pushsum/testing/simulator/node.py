@@ -44,7 +44,14 @@ class NodeConfig:
     host: Host
     seeds: tuple[str, ...]
     is_dial_only: bool = False
+    # Multiplies the period of the peer's own rounds, and divides the rate of its link.
     slowdown: float = 1.0
+    # Divides the rate of its link further, and leaves its timers alone.
+    link_slowdown: float = 1.0
+
+    @property
+    def total_slowdown(self) -> float:
+        return self.slowdown * self.link_slowdown
 
     @property
     def address(self) -> str | None:

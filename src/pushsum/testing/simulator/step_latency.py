@@ -88,7 +88,7 @@ class TrainingRun:
     def _poll_device(self, device: Device) -> None:
         swarm, core = self.swarm, _get_core(device)
         now, period_s = swarm.scheduler.now, swarm.period_s * device.config.slowdown
-        if device.config.slowdown == 1 and device not in self._observers and core.node.is_current:
+        if device.config.total_slowdown == 1 and device not in self._observers and core.node.is_current:
             self._observers[device] = None
         if device not in self._step_due_at:
             self._step_due_at[device] = now + swarm.rng.random() * period_s
@@ -213,8 +213,10 @@ def measure_step_latency(
     run.run_rounds(ramp_up_rounds)
     SCENARIOS[scenario](run, round_count)
     earlier, start_cpu_s, run.is_measuring, peer_rounds = run.read_counters(), time.process_time(), True, 0
+    fast_peer_rounds = 0
     for _ in range(round_count):
         run.run_rounds(1)
+        fast_peer_rounds += sum(each.config.total_slowdown == 1 for each in swarm.list_running())
         peer_rounds += len(swarm.list_running())
     growth = [counters - earlier[name] for name, counters in run.read_counters().items()]
     cpu_s, run.is_measuring = time.process_time() - start_cpu_s, False
@@ -230,6 +232,7 @@ def measure_step_latency(
         "p99_rounds": p99,
         "max_rounds": p100,
         "steps_per_peer_round": len(latencies) / peer_rounds,
+        "steps_per_fast_peer_round": len(latencies) / max(1, fast_peer_rounds),
         "unfinished_step_count": len(ages),
         "bytes_per_peer_round": sum(bytes_sent) / peer_rounds,
         "busiest_over_median_bytes": max(bytes_sent) / max(1, statistics.median(bytes_sent)),

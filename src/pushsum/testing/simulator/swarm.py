@@ -116,16 +116,20 @@ class Swarm:
         *,
         is_dial_only: bool = False,
         slowdown: float = 1.0,
+        link_slowdown: float = 1.0,
         nat_kind: str = "none",
     ) -> None:
-        self.scheduler.log_event(
-            name, f"seeds={seed_names} is_dial_only={is_dial_only} slowdown={slowdown} nat={nat_kind}"
-        )
-        host = self.network.hosts[name] = Host(name, self.config.links.bytes_per_s / slowdown)
+        """`slowdown` slows the host's timers and its link, and `link_slowdown` only its link."""
+        speed = f"slowdown={slowdown} link_slowdown={link_slowdown}"
+        self.scheduler.log_event(name, f"seeds={seed_names} is_dial_only={is_dial_only} {speed} nat={nat_kind}")
+        total_slowdown = slowdown * link_slowdown
+        host = self.network.hosts[name] = Host(name, self.config.links.bytes_per_s / total_slowdown)
         host.nat_kind = nat_kind
         if self.step_oracle is not None:
-            self.step_oracle.faults.slowdown = max(self.step_oracle.faults.slowdown, slowdown)
-        self.hosts[name] = NodeConfig(host, tuple(map(format_address, seed_names)), is_dial_only, slowdown)
+            self.step_oracle.faults.slowdown = max(self.step_oracle.faults.slowdown, total_slowdown)
+        self.hosts[name] = NodeConfig(
+            host, tuple(map(format_address, seed_names)), is_dial_only, slowdown, link_slowdown
+        )
 
     def add_seed(self, name: str, seed_names: Sequence[str] = (), bytes_per_s: float = 125e6) -> SeedDevice:
         """Start a dedicated seed on the new host `name`, whose link has `bytes_per_s`."""

@@ -134,7 +134,7 @@ def measure_worst_errors(swarm: Swarm) -> tuple[float, float]:
 
 def compute_handover_rounds(swarm: Swarm) -> float:
     """Return the deadline of a `suspend` or `leave`: a few of the slowest peer's rounds."""
-    slowdown = max(each.config.slowdown for each in swarm.devices.values())
+    slowdown = max(each.config.total_slowdown for each in swarm.devices.values())
     return MAX_HANDOVER_ROUNDS * slowdown + _FAILOVER_S // swarm.period_s
 
 
