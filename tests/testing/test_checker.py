@@ -1,10 +1,12 @@
 """The checker must fail: each test falsifies one part of a real run's history, as a bug in a peer would."""
 
 import ast
+import contextlib
 import dataclasses
 import gzip
 import math
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -209,3 +211,10 @@ def test_incomplete_last_line_is_discarded_on_reopening(history_path, records, t
     writer.append_records(records[-1])
     writer.close()
     assert path.read_bytes() == history_path.read_bytes()
+
+
+def test_reading_stops_at_a_record_that_is_being_appended(history_path, records):
+    first, second, *_ = history_path.read_bytes().splitlines(keepends=True)
+    # A file's iterator returns a line in two parts if the writer completes it between two reads.
+    growing_path = SimpleNamespace(open=lambda mode: contextlib.nullcontext([first, second[:20], second[20:]]))
+    assert list(history.read_history(growing_path)) == records[:1]

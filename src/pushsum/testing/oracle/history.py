@@ -4,6 +4,7 @@ An update is recorded durably before it is sent, so the history covers whatever 
 Models appear as projections; see `projection`.
 """
 
+import itertools
 import os
 import threading
 from collections.abc import Iterator
@@ -239,10 +240,10 @@ class HistoryWriter:
 
 
 def read_history(path: Path) -> Iterator[Record]:
+    """Stop at an incomplete line. If a writer is appending it, the next read would return only its rest."""
     with path.open("rb") as file:
-        for line_number, line in enumerate(file, 1):
+        for line_number, line in enumerate(itertools.takewhile(lambda each: each.endswith(b"\n"), file), 1):
             try:
-                if line.endswith(b"\n"):
-                    yield _RECORD_ADAPTER.validate_json(line)
+                yield _RECORD_ADAPTER.validate_json(line)
             except pydantic.ValidationError as error:
                 raise InvalidInputError(f"{path}, line {line_number}: {describe_validation_error(error)}") from error
