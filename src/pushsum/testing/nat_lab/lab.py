@@ -26,6 +26,8 @@ _IPV4_NEXT_HOP, _IPV6_NEXT_HOP = "192.0.2.1", "fe80::1"
 _CARRIER_SIDE_HOST = "100.64.0.2"
 # Endpoint-independent, but not port-preserving.
 _CARRIER_NAT_RULE = "meta l4proto tcp masquerade to :tcp sport ^ 0x1000"
+# A new port for each connection. A random one could repeat the port that a relay has observed, and let a punch through.
+_SYMMETRIC_NAT_RULE = "meta l4proto tcp masquerade to :numgen inc mod 64000 offset 1024"
 _RULESET = """table inet router {{
     chain input {{ type filter hook input priority 0; policy drop; }}
     chain forward {{
@@ -142,7 +144,7 @@ class NatLab:
 
     def _create_site(self, kind: str, ipv6_hosts: list[str]) -> _Site:
         site = _Site(next(self._free_hosts), [])
-        home_rule = "masquerade fully-random" if kind.startswith("symmetric") else "masquerade"
+        home_rule = _SYMMETRIC_NAT_RULE if kind.startswith("symmetric") else "masquerade"
         parent, host = self._internet, site.public_host
         for nat_rule in [_CARRIER_NAT_RULE, home_rule] if kind == "double" else [home_rule]:
             router = self._create_child(parent, [host, *ipv6_hosts], is_router=True)
