@@ -3,6 +3,8 @@
 import argparse
 import gc
 import json
+import time
+from collections.abc import Callable
 
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
 from pushsum.testing.simulator.step_latency import SCENARIOS, measure_step_latency
@@ -11,6 +13,18 @@ from pushsum.testing.simulator.step_latency import SCENARIOS, measure_step_laten
 STEP_PARAMETER_COUNT = 300_000
 # Of 50 phones, 3 are public and 7 behind symmetric NAT.
 NAT_MIX = {"home_nat_fraction": 0.8, "symmetric_nat_fraction": 0.14}
+
+
+def create_cpu_clock(slowdown: float) -> Callable[[], float]:
+    """Return `slowdown` times this thread's CPU time, without garbage collections, which scan all peers' objects."""
+    collection_s = 0.0
+
+    def record_collection(phase: str, _: dict[str, int]) -> None:
+        nonlocal collection_s
+        collection_s += -time.thread_time() if phase == "start" else time.thread_time()
+
+    gc.callbacks.append(record_collection)
+    return lambda: slowdown * (time.thread_time() - collection_s)
 
 
 def main() -> None:
@@ -26,6 +40,12 @@ def main() -> None:
     parser.add_argument("--slow-links-only", action="store_true", help="the slow peers' timers are normal")
     parser.add_argument("--link-mbit-s", type=float, default=20.0)
     parser.add_argument("--nat-mix", action="store_true")
+    parser.add_argument(
+        "--cpu-slowdown",
+        type=float,
+        default=0.0,
+        help="charge each peer this multiple of the CPU time that its protocol takes here; runs then do not repeat",
+    )
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     config = ConvergenceConfig(
@@ -41,7 +61,12 @@ def main() -> None:
         **(NAT_MIX if arguments.nat_mix else {}),
     )
     gc.set_threshold(200_000, 20, 100)
-    figures = measure_step_latency(create_swarm(config), arguments.scenario, arguments.rounds, arguments.warmup_rounds)
+    swarm = create_swarm(config)
+    if arguments.cpu_slowdown:
+        read_cpu_time_s = create_cpu_clock(arguments.cpu_slowdown)
+        for host in swarm.network.hosts.values():
+            host.read_cpu_time_s = read_cpu_time_s
+    figures = measure_step_latency(swarm, arguments.scenario, arguments.rounds, arguments.warmup_rounds)
     print(json.dumps({"scenario": arguments.scenario} | {name: round(value, 2) for name, value in figures.items()}))
 
 

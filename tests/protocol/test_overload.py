@@ -1,5 +1,7 @@
 """An overloaded peer costs time, and causes no further load."""
 
+import itertools
+
 import pytest
 
 from pushsum.testing.simulator.processor import Processor
@@ -74,3 +76,21 @@ def test_a_slow_peer_publishes_soon_after_a_silence_that_disconnects_a_fast_one(
     receipt = submit_update(swarm, "slow", 4.0)
     wait_until(swarm, lambda: is_published(device, receipt), 15)
     assert_converges_to(swarm, 2.0)
+
+
+def test_the_cpu_time_of_batches_delays_an_update():
+    def measure_latency_s(batch_s):
+        swarm = create_swarm("abcd", round_period_s=10.0)
+        for host in swarm.network.hosts.values():
+            host.read_cpu_time_s = itertools.count(0.0, batch_s).__next__
+        author, start_time = find_non_owner(swarm), swarm.scheduler.now
+        counters = get_counters(swarm, author)
+        block_count = counters["blocks_received"]
+        submit_update(swarm, author, 4.0)
+        while counters["blocks_received"] == block_count and swarm.scheduler.now < start_time + 100:
+            swarm.run_rounds(0.01)
+        latency_s = swarm.scheduler.now - start_time
+        assert_converges_to(swarm, 2.0)
+        return latency_s
+
+    assert measure_latency_s(0.0) + 1 < measure_latency_s(0.2) < 100

@@ -69,6 +69,8 @@ class Host:
     ip_versions: frozenset[int] = DUAL_STACK
     # With None, computing takes no time.
     processor: Processor | None = None
+    # If set, each batch takes as long as this clock advances during it. With a real clock, a run does not repeat.
+    read_cpu_time_s: Callable[[], float] | None = None
     # Those in its certificate, as other hosts see them.
     limits: DeviceLimits = NO_LIMITS
 

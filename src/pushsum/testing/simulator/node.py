@@ -99,6 +99,8 @@ class Node(Generic[CoreT]):
         self._pending_cost = 0
         # While the processor does it, the callbacks that wait for that batch.
         self._after_batch: list[Callable[[], object]] | None = None
+        # The simulated time at which the batches so far have used up their `Host.read_cpu_time_s`.
+        self._busy_until = -math.inf
         self._earlier_byte_count = config.host.sent_byte_count
         round_phase = world.rng.random()
         self.core = create_core(random.Random(world.rng.getrandbits(64)), self.now)
@@ -180,7 +182,9 @@ class Node(Generic[CoreT]):
 
     def _start_batch(self) -> None:
         """Run a batch once the host's processor, if it has one, has done the pending work."""
-        if self._host.processor is None:
+        if (busy_s := self._busy_until - self._scheduler.now) > 0:
+            self._scheduler.call_later(busy_s + 1e-6, self._start_batch)
+        elif self._host.processor is None:
             self.run_batch()
         elif self._after_batch is None:
             cost, self._pending_cost, self._after_batch = self._pending_cost + BATCH_COST, 0, []
@@ -208,11 +212,18 @@ class Node(Generic[CoreT]):
 
     def _process_batch(self, poll: Callable[[CoreT, float], T] | None) -> T | None:
         now, call = self.now, None if poll is None else Call(poll)
-        events, bytes_sent = self._take_events(), self._host.sent_byte_count - self._earlier_byte_count
+        # While the output of a batch is delayed, an event could belong to a connection that it closes.
+        events = [] if self._scheduler.now < self._busy_until else self._take_events()
+        bytes_sent, read_cpu_time_s = self._host.sent_byte_count - self._earlier_byte_count, self._host.read_cpu_time_s
         calls = [*self.pending_calls, call] if call else self.pending_calls
+        start_cpu_s = read_cpu_time_s() if read_cpu_time_s else 0.0
         output = self._processor.process_batch(events, calls, self.throttle, bytes_sent, now)
         self.pending_calls = [each for each in self.pending_calls if not each.is_finished]
-        self._perform_output(output)
+        if read_cpu_time_s is None:
+            self._perform_output(output)
+        else:
+            self._busy_until = max(self._busy_until, self._scheduler.now) + read_cpu_time_s() - start_cpu_s
+            self._scheduler.call_later(self._busy_until - self._scheduler.now, self._perform_delayed_output, output)
         if (wake_time := self._processor.get_deadline()) < self._wake_time:
             self._wake_time = wake_time
             # The microsecond covers rounding between the two clocks.
@@ -220,6 +231,10 @@ class Node(Generic[CoreT]):
         if call and call.error:
             raise call.error
         return call.result if call else None
+
+    def _perform_delayed_output(self, output: BatchOutput) -> None:
+        if self.is_running:
+            self._supervisor.run_guarded(lambda: self._perform_output(output))
 
     def _perform_output(self, output: BatchOutput) -> None:
         network = self._world.network
