@@ -150,3 +150,9 @@ def test_rounded_integers_have_the_encoding_and_the_grids_of_their_values(step, 
     for actual, expected in zip(rounded, decoded, strict=True):
         np.testing.assert_array_equal(actual, expected, strict=True)
     assert data == encode_exact(round_to_grid(values, bounds, np.full(4, step), random.Random(0)), bounds)
+
+
+@pytest.mark.parametrize("sigma", [3, 4, 8])
+def test_narrow_normal_integers_need_no_bitmap_of_their_zeros(sigma):
+    values = np.rint(np.random.default_rng(sigma).normal(size=200_000) * sigma)
+    assert len(encode_exact(values, (0, len(values)))) * 8 / len(values) < np.log2(4.133 * sigma) + 0.07

@@ -15,7 +15,7 @@ from pushsum.codec.masked_sums import (
     plan_format,
 )
 from pushsum.codec.masking import MaskKeys
-from pushsum.codec.packing import Reader, unpack_digits
+from pushsum.codec.packing import Reader, split_digits, unpack_digits
 from pushsum.errors import ProtocolError
 from tests.fuzzing import fuzz_parser
 
@@ -238,3 +238,10 @@ def test_a_rejected_upload_leaves_the_sum_unchanged():
             raise
 
     fuzz_parser(parse_upload, [mask_values(values, BOUNDS, batch_format, SEEDS)], ProtocolError, case_count=400)
+
+
+@pytest.mark.parametrize(("radix", "digit_count"), [(3, 8), (25, 3), (127, 2)])
+def test_the_digits_of_one_mask_word_identify_it(radix, digit_count):
+    numbers = np.arange(radix**digit_count, dtype=np.uint16)
+    digits = split_digits(numbers, radix, digit_count).reshape(digit_count, -1)
+    assert digits.max() == radix - 1 and np.array_equal(radix ** np.arange(digit_count) @ digits, numbers)

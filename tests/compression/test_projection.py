@@ -5,6 +5,7 @@ import pytest
 import xxhash
 
 from pushsum.accounts.layout import split_model
+from pushsum.codec.rotation import MAX_FLOAT32_INDEX, invert_rotation
 from pushsum.compression.projection import Projection, Projector
 from pushsum.compression.rows import SPARSE_ROW_FRACTION, get_row_layout, select_rows, update_statistics
 from pushsum.errors import ProtocolError
@@ -136,3 +137,17 @@ def test_a_block_with_a_part_of_the_divisor_removes_that_part_of_the_load_of_its
     statistics = update_statistics(statistics, layout, is_sent, mass, 8.0, row_weights, 2.0)
     loads, rates = np.frombuffer(statistics, "<u2").reshape(3, -1)[1:, :2] / 2**14
     assert loads.tolist() == [3 / 32, 1 / 4] and rates.tolist() == [0.5, 0.5]
+
+
+@pytest.mark.parametrize("peak", [MAX_FLOAT32_INDEX, MAX_FLOAT32_INDEX + 1, 2**30])
+def test_expansion_has_the_bits_of_float64_arithmetic_for_the_largest_sums(peak):
+    projector = create_projector(1, True, 0.3)
+    values = np.full(projector.bounds[-1], float(peak))
+    values[::4097] -= 1
+    assert projector.expand_mass(values).tobytes() == invert_rotation(values, 0.3, STRIPES[1].size).tobytes()
+
+
+def test_a_float32_projection_is_within_the_resolution_of_the_dither():
+    projector, mass = create_projector(0, True, 2.0**54), np.random.default_rng(0).normal(size=STRIPES[0].size) * 2**60
+    errors = projector.project_mass(mass, np.float32) - projector.project_mass(mass)
+    assert 0 < errors.std() < 2.0**-16 and not errors[: projector.bounds[1]].any()

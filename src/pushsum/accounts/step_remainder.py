@@ -62,10 +62,10 @@ def keep_unsent_rows(log: StepLog, author_id: int, added: Manifest, projector: P
     if not (entries or added.get_stop(author_id)) or not (divisor := projector.projection.divisor):
         return log
     log = replace(log, steps_since_sparse_block=0)
-    is_lent, mask = any(entry.is_lent for entry in entries), projector.build_mask()
-    if mask.all():
+    is_lent = any(entry.is_lent for entry in entries)
+    if projector.has_all_rows:
         return log if is_lent else replace(log, remainder=create_zero_mass())
-    rows = np.zeros(bounds[-1], np.float32)
+    rows, mask = np.zeros(bounds[-1], np.float32), projector.build_mask()
     for entry in entries:
         rows += round_to_float32(decode_mass(entry.data, bounds))
     rows[mask] = 0

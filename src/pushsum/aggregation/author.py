@@ -47,7 +47,7 @@ from pushsum.aggregation.collector import compute_repeat_interval_s
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Float64Array
 from pushsum.base.weights import to_float
-from pushsum.codec.exact import encode_exact, encode_fixed_point, round_to_grid
+from pushsum.codec.exact import decode_fixed_point, encode_exact, encode_fixed_point, round_to_grid
 from pushsum.replication.replica import Replica
 from pushsum.replication.witnesses import compute_doubt_end_round
 from pushsum.roster.context import Context
@@ -236,7 +236,8 @@ class Author:
         data = (
             selection.entries[0].data if len(selection.entries) == len(terms) == 1 and terms[0].part.is_whole else b""
         )
-        return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments, data=data)
+        integers = decode_fixed_point(data, bounds) if data else None
+        return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments, integers=integers)
 
     def _find_open_join(self) -> dict[int, int]:
         """Return this peer's weight by its join id, unless its join is final. A fork can also drop a final one."""

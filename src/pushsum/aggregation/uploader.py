@@ -10,7 +10,7 @@ from dataclasses import dataclass, replace
 
 from pushsum.accounts.sums import Lane, SumHeader, Term, create_zero_mass
 from pushsum.base.arrays import Float64Array
-from pushsum.codec.exact import decode_fixed_point, encode_exact
+from pushsum.codec.exact import encode_exact
 from pushsum.codec.fixed_point import FixedPoint, Segments, convert_to_fixed_point
 from pushsum.codec.low_bits import fill_low_bits
 from pushsum.codec.masked_sums import MaskedUpload, measure_extent, read_grid_exponents
@@ -45,8 +45,8 @@ class Upload:
     updated_segments: bytes = b""
     # One that holds `mass`, in place of that which `measure_extent` would give.
     extent: bytes = b""
-    # The result of `encode_exact` for `mass`, if that is at hand.
-    data: bytes = b""
+    # The result of `convert_to_fixed_point` for `mass`, if that is at hand.
+    integers: FixedPoint | None = None
     # Called if it is sent without being hidden.
     record_exposure: Callable[[], None] = lambda: None
     # The `own_steps` of `fill_low_bits`. Without them, the sum has exactly `mass`.
@@ -78,11 +78,7 @@ class Uploader:
             request.refuse()
             return
         bounds = self._context.get_bounds(collection)
-        mass = (
-            decode_fixed_point(upload.data, bounds)
-            if upload.data
-            else convert_to_fixed_point(upload.mass, Segments(bounds))
-        )
+        mass = upload.integers or convert_to_fixed_point(upload.mass, Segments(bounds))
         extent = upload.extent or measure_extent(mass, bounds)
         self._promised[_get_queue(collection)] = collection, replace(upload, mass=create_zero_mass(), terms=()), mass
         public_key = self._get_keys().public_key

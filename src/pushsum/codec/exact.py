@@ -45,6 +45,8 @@ _RAW_GROUP = 127
 _SPARSE_FLAG = 128
 _MIN_SPARSE_ZERO_FRACTION = 1 / 32
 _MIN_SPARSE_ZERO_COUNT = 8
+# A smooth distribution has about this many zeros for each value of magnitude 1. Only further ones count as sparse.
+_SMOOTH_ZERO_RATIO = 0.6
 # Below this fraction of nonzero values, the gaps between their indexes take fewer bytes than a compressed bitmap.
 _MIN_BITMAP_DENSITY = 1 / 16
 _NONZERO_COUNT = struct.Struct("<I")
@@ -181,14 +183,16 @@ def decode_fixed_point(data: Buffer, bounds: Bounds) -> FixedPoint:
 
 def _assign_groups(values: Float64Array, fixed_point: FixedPoint, segments: Segments) -> Array:
     """Return each segment's uint8 group id, from its zero count and the mean magnitude of its nonzero integers."""
-    nonzero_counts, sums = np.zeros(len(segments)), np.zeros(len(segments))
+    nonzero_counts, one_counts, sums = np.zeros((3, len(segments)))
     for chunk, indexes in segments.iterate_chunks():
         magnitudes = np.abs(fixed_point.integers[chunk])
         if isinstance(indexes, int):
-            nonzero_counts[indexes] += np.count_nonzero(magnitudes)
+            nonzero_counts[indexes] += np.count_nonzero(magnitudes != 0)
+            one_counts[indexes] += np.count_nonzero(magnitudes == 1)
             sums[indexes] += magnitudes.sum(dtype=_SUM_TYPES[magnitudes.itemsize])
         else:
             nonzero_counts += np.bincount(indexes, magnitudes != 0, len(segments))
+            one_counts += np.bincount(indexes, magnitudes == 1, len(segments))
             sums += np.bincount(indexes, magnitudes, len(segments))
     for index in np.flatnonzero(~fixed_point.is_exact).tolist():
         nonzero_counts[index] = np.count_nonzero(segments.gather_values(values, [index]))
@@ -198,6 +202,7 @@ def _assign_groups(values: Float64Array, fixed_point: FixedPoint, segments: Segm
     group_ids: Array = (np.frexp(means * means)[1] // half_octaves_per_class + 1).astype(np.uint8)
     group_ids[~fixed_point.is_exact] = _RAW_GROUP
     min_zero_counts = segments.lengths * _MIN_SPARSE_ZERO_FRACTION + _MIN_SPARSE_ZERO_COUNT
+    min_zero_counts += _SMOOTH_ZERO_RATIO * one_counts * fixed_point.is_exact
     group_ids[segments.lengths - nonzero_counts >= min_zero_counts] |= _SPARSE_FLAG
     group_ids[nonzero_counts == 0] = _ZERO_GROUP
     return group_ids
@@ -229,8 +234,9 @@ def _read_table(reader: Reader, segment_count: int) -> tuple[Array, Array]:
 def _read_group(reader: Reader, group_id: int, count: int) -> Array:
     if group_id & _SPARSE_FLAG:
         indexes = _decode_nonzero_indexes(reader, count)
-        elements = np.zeros(count)
-        elements[indexes] = _read_group(reader, group_id & ~_SPARSE_FLAG, len(indexes))
+        nonzero_elements = _read_group(reader, group_id & ~_SPARSE_FLAG, len(indexes))
+        elements = np.zeros(count, nonzero_elements.dtype)
+        elements[indexes] = nonzero_elements
         return elements
     if count == 0 or group_id == _ZERO_GROUP:
         raise ProtocolError(f"a segment without nonzero values must have group id {_ZERO_GROUP}")

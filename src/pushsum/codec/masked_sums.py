@@ -34,6 +34,7 @@ from pushsum.codec.packing import (
     compute_residues_size,
     pack_digits,
     pack_residues,
+    split_digits,
     unpack_digits,
     unpack_residues,
 )
@@ -418,10 +419,12 @@ def _select_frames(frame_bitmap: bytes, value_counts: Iterable[int]) -> list[Arr
 
 def _generate_masks(seed: bytes, group: _Group) -> tuple[Array, Array]:
     """Return uniform residues and checksum words from the SHAKE-128 output for `seed`, without modulo bias."""
-    count, radix = group.value_count, group.radix
-    prefix_size_bytes = 8 * group.checksum_count + compute_residues_size(count, group.low_bit_count)
-    words_per_digit = 2**16 // radix
-    max_word = words_per_digit * radix - 1
+    prefix_size_bytes = 8 * group.checksum_count + compute_residues_size(group.value_count, group.low_bit_count)
+    # A word gives a number of `digit_count` digits. The stream costs more than splitting that.
+    digit_count = max(each for each in range(1, _MAX_RADIX_BITS + 1) if group.radix**each <= 2**_MAX_RADIX_BITS)
+    count, radix = -(-group.value_count // digit_count), group.radix**digit_count
+    words_per_number = 2**16 // radix
+    max_word = words_per_number * radix - 1
     # The margin is over 7 standard deviations. A retry extends the same stream, so the margin affects no result.
     word_count = count * 2**16 // (max_word + 1) + 4 * math.isqrt(count) + 8 if radix > 1 else 0
     while True:
@@ -429,11 +432,13 @@ def _generate_masks(seed: bytes, group: _Group) -> tuple[Array, Array]:
         reader, words = Reader(stream), np.frombuffer(stream, "<u2", offset=prefix_size_bytes)
         checksum_words = reader.read_array("<u8", group.checksum_count)
         if radix == 1:
-            return unpack_residues(reader, count, group.low_bit_count).astype(group.dtype, copy=False), checksum_words
+            residues = unpack_residues(reader, group.value_count, group.low_bit_count)
+            return residues.astype(group.dtype, copy=False), checksum_words
         rejected_indexes, spare_words = np.flatnonzero(words[:count] > max_word), words[count:]
         if len(spare_words := spare_words[spare_words <= max_word]) >= len(rejected_indexes):
-            digits = words[:count] // np.uint16(words_per_digit)
-            digits[rejected_indexes] = spare_words[: len(rejected_indexes)] // np.uint16(words_per_digit)
+            numbers = words[:count] // np.uint16(words_per_number)
+            numbers[rejected_indexes] = spare_words[: len(rejected_indexes)] // np.uint16(words_per_number)
+            digits = split_digits(numbers, group.radix, digit_count)[: group.value_count]
             return _append_low_bits(digits, reader, group), checksum_words
         word_count *= 2
 

@@ -3,6 +3,7 @@
 import struct
 import zlib
 from functools import lru_cache
+from itertools import pairwise
 from typing import Any
 
 import numpy as np
@@ -124,6 +125,16 @@ def _plan_levels(count: int, radix: int) -> tuple[list[tuple[int, Any, int]], in
         size += count * byte_count
     word_size = 1 if radix <= 256 else 2
     return levels, count, f"<u{word_size}", size + count * word_size
+
+
+def split_digits(numbers: Array, radix: int, digit_count: int) -> Array:
+    """Return the lowest digit of all unsigned `numbers`, then their next one, up to `digit_count`."""
+    digits, divisor = np.empty((digit_count, len(numbers)), numbers.dtype), numbers.dtype.type(radix)
+    digits[0] = numbers
+    for digit, rest in pairwise(digits):
+        np.floor_divide(digit, divisor, out=rest)
+        digit -= rest * divisor
+    return digits.ravel()
 
 
 def compute_residues_size(count: int, bit_count: int) -> int:

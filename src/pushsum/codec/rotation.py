@@ -8,11 +8,14 @@ import math
 from functools import cache, lru_cache
 
 import numpy as np
+from numpy.typing import DTypeLike
 
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.codec.random_bits import generate_random_words
 
 _MAX_ORDER = 4096
+# Float32 holds every sum of `_MAX_ORDER` integers of up to this magnitude.
+MAX_FLOAT32_INDEX = 2**24 // _MAX_ORDER
 # The transform is a Kronecker product of matrices of this order. Larger ones cost more than the passes that they save.
 _FACTOR_ORDER = 8
 _MAX_PADDING_FRACTION = 1 / 32
@@ -22,36 +25,42 @@ def compute_rotated_size(size: int) -> int:
     return size + -size % _choose_order(size)
 
 
-def rotate_segment(segment: Float64Array) -> Float64Array:
-    """Return the orthonormal transform of `segment`, which is first padded with zeros to `compute_rotated_size`."""
+def rotate_segment(segment: Array, scale: float = 1.0, dtype: DTypeLike = np.float64) -> Array:
+    """Return `scale` times the orthonormal transform of `segment`, which is padded to `compute_rotated_size`."""
     size, order = len(segment), _choose_order(len(segment))
-    padded = np.zeros(compute_rotated_size(size))
-    np.multiply(segment, _get_signs(size), out=padded[:size])
-    return _apply_hadamard(padded, order, 1 / math.sqrt(order))
+    padded = np.empty(compute_rotated_size(size), dtype)
+    padded[:size], padded[size:] = segment, 0
+    padded[:size] *= _get_signs(size)
+    return _apply_hadamard(padded, order, scale / math.sqrt(order))
 
 
-def invert_rotation(indexes: Array, step: float, size: int) -> Float64Array:
-    """Return the segment of `size` values whose rotation is nearest to `indexes * step`."""
+def invert_rotation(indexes: Array, step: float, size: int, out: Float64Array | None = None) -> Float64Array:
+    """Return the segment of `size` values whose rotation is nearest to `indexes * step`.
+
+    Float32 `indexes` are faster, and give the same bits if they are integers of up to MAX_FLOAT32_INDEX.
+    """
     order = _choose_order(size)
-    values = _apply_hadamard(indexes.astype(np.float64, copy=False), order, 1.0)[:size]
+    values = _apply_hadamard(indexes.copy(), order, 1.0)[:size]
     # The sign of a zero depends on the order of summation.
     values += 0
     values *= _get_signs(size)
-    values *= step / math.sqrt(order)
-    return values
+    result = np.empty(size) if out is None else out
+    np.multiply(values, step / math.sqrt(order), out=result, dtype=np.float64)
+    return result
 
 
-def _apply_hadamard(values: Float64Array, order: int, scale: float) -> Float64Array:
-    block_count = 1
+def _apply_hadamard(values: Array, order: int, scale: float) -> Array:
+    """Return the transform in the dtype of `values`, which it overwrites."""
+    block_count, spare = 1, np.empty_like(values)
     while True:
         factor_order = min(_FACTOR_ORDER, order // block_count)
         # The first pass is cut into several products, which are then too small for BLAS to start threads.
         shape = block_count, factor_order, min(_FACTOR_ORDER, order // factor_order) if block_count == 1 else 1, -1
-        source, values = values.reshape(shape), np.empty(values.size).reshape(shape)
-        np.matmul(scale * _build_hadamard(factor_order), source.swapaxes(1, 2), out=values.swapaxes(1, 2))
-        block_count, scale = block_count * factor_order, 1.0
+        factor = (scale * _build_hadamard(factor_order)).astype(values.dtype)
+        np.matmul(factor, values.reshape(shape).swapaxes(1, 2), out=spare.reshape(shape).swapaxes(1, 2))
+        values, spare, block_count, scale = spare, values, block_count * factor_order, 1.0
         if block_count == order:
-            return values.ravel()
+            return values
 
 
 @lru_cache(maxsize=1024)

@@ -5,7 +5,6 @@ values Gaussian, so they fit a small modulus, and no size shows which rows a mem
 A projection for sparse rows appends a segment of *row counts*: for each row, how many members have changed it.
 """
 
-import math
 import random
 import struct
 import zlib
@@ -16,14 +15,16 @@ from typing import Annotated
 
 import numpy as np
 import xxhash
+from numpy.typing import DTypeLike
 
 from pushsum.base.arrays import Array, Bounds, Float64Array
 from pushsum.base.constraints import Range
 from pushsum.codec.exact import round_to_grid
 from pushsum.codec.packing import Reader, compress_bytes
-from pushsum.codec.rotation import compute_rotated_size, invert_rotation, rotate_segment
+from pushsum.codec.rotation import MAX_FLOAT32_INDEX, compute_rotated_size, invert_rotation, rotate_segment
 from pushsum.compression.rows import RowLayout, get_row_layout
 from pushsum.errors import ProtocolError
+from pushsum.tensors.arithmetic import compute_max_magnitude, compute_rms
 from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.stripes import Stripe
 
@@ -65,7 +66,7 @@ class Projector:
             or not self.is_selected[np.repeat(~layout.is_compressible, np.diff(layout.bounds))].all()
         ):
             raise ProtocolError("a projection must have a grid step for each compressible segment, and all other rows")
-        self.projection, self.layout = projection, layout
+        self.projection, self.layout, self.has_all_rows = projection, layout, bool(self.is_selected.all())
         self.counts = np.add.reduceat(layout.sizes * self.is_selected, layout.bounds[:-1], dtype=np.int64).tolist()
         # No segment may be empty.
         sizes = [
@@ -79,24 +80,30 @@ class Projector:
         """Return whether each value of the stripe is selected."""
         return np.repeat(self.is_selected, self.layout.sizes)
 
-    def project_mass(self, mass: Array) -> Float64Array:
-        """Return the selected rows of `mass` in their projected form, not yet rounded and without row counts."""
-        selected, values = mass[self.build_mask()], np.zeros(self.mass_bounds[-1])
+    def project_mass(self, mass: Array, dtype: DTypeLike = np.float64) -> Float64Array:
+        """Return the selected rows of `mass` in their projected form, not yet rounded and without row counts.
+
+        The rotation is computed in `dtype`. Other segments stay exact.
+        """
+        selected = mass if self.has_all_rows else mass[self.build_mask()]
+        values = (np.empty if all(self.counts) else np.zeros)(self.mass_bounds[-1])
         for source, target, step in self._list_segments():
-            values[target] = rotate_segment(selected[source]) / step if step else selected[source]
+            values[target] = rotate_segment(selected[source], 1 / step, dtype) if step else selected[source]
         return values
 
     def expand_mass(self, values: Float64Array) -> Float64Array:
         """Invert `project_mass`, with the same bits on every machine. Raise ProtocolError for invalid integers."""
         if not len(values):
             return values
-        selected, mask = np.empty(sum(self.counts)), self.build_mask()
+        selected = np.empty(sum(self.counts))
         for source, target, step in self._list_segments():
-            part = values[target]
-            if step and not (np.abs(part).max() <= MAX_INTEGER and (np.rint(part) == part).all()):
-                raise ProtocolError(f"a compressed segment must have integers of at most {MAX_INTEGER:g}")
-            selected[source] = invert_rotation(part, step, source.stop - source.start) if step else part
-        mass = np.zeros(len(mask))
+            if step:
+                invert_rotation(_narrow_indexes(values[target]), step, source.stop - source.start, selected[source])
+            else:
+                selected[source] = values[target]
+        if self.has_all_rows:
+            return selected
+        mass = np.zeros(len(mask := self.build_mask()))
         mass[mask] = selected
         return mass
 
@@ -118,8 +125,9 @@ class Projector:
         for index, (start, stop) in enumerate(pairwise(self.mass_bounds)):
             if grid_steps[index]:
                 part = values[start:stop].clip(-MAX_INTEGER, MAX_INTEGER, out=values[start:stop])
-                factor = max(1.0, step_ratio * math.sqrt(np.square(part).mean()))
-                part[:] = round_to_grid(part / factor, (0, len(part)), np.ones(1), rng)
+                factor = max(1.0, step_ratio * float(compute_rms(part, (0, len(part)))[0]))
+                part /= factor
+                part[:] = round_to_grid(part, (0, len(part)), np.ones(1), rng)
                 grid_steps[index] = min(MAX_GRID_STEP, grid_steps[index] * factor)
         return replace(self.projection, grid_steps=tuple(grid_steps)), values
 
@@ -131,6 +139,15 @@ class Projector:
             for (source, target), step in zip(ranges, self.grid_steps.tolist(), strict=True)
             if source[0] < source[1]
         ]
+
+
+def _narrow_indexes(values: Float64Array) -> Array:
+    """Return `values` in the narrowest dtype in which `invert_rotation` is exact, or raise ProtocolError."""
+    peak = compute_max_magnitude(values)
+    indexes = values.astype(np.float32 if peak <= MAX_FLOAT32_INDEX else np.float64)
+    if not (peak <= MAX_INTEGER and (np.rint(indexes, out=indexes) == values).all()):
+        raise ProtocolError(f"a compressed segment must have integers of at most {MAX_INTEGER:g}")
+    return indexes
 
 
 def get_projector(schema: TensorSchema, stripe: Stripe, projection: Projection) -> Projector:

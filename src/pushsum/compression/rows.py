@@ -13,6 +13,7 @@ from functools import lru_cache
 from itertools import pairwise
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.tensors.schema import TensorSchema
@@ -39,6 +40,8 @@ _RATE_DECAY = 0.75
 _MAX_AGE = 250
 # A level is the logarithm of an energy to the base 2 ** 0.5, plus this offset.
 _LEVEL_OFFSET = 210
+# This many rows fit the CPU's cache.
+_CHUNK_ROW_COUNT = 512
 
 
 @dataclass(frozen=True, slots=True, eq=False)
@@ -87,12 +90,7 @@ def update_statistics(
     A block sends only the remainders of its own authors, so it removes `block_weight / divisor` of a sent row's load.
     """
     levels, ages, loads, rates = _decode_statistics(statistics, layout)
-    squares = np.zeros((np.count_nonzero(is_sent), ROW_SIZE))
-    squares[np.arange(ROW_SIZE) < layout.sizes[is_sent, None]] = mass[np.repeat(is_sent, layout.sizes)] / divisor
-    squares *= squares
-    while (width := squares.shape[1] // 2) > 0:
-        squares = squares[:, :width] + squares[:, width:]
-    energies = (squares[:, 0] / (ages[is_sent] + 1.0)).clip(1e-100, 1e100)
+    energies = (_compute_row_energies(layout, is_sent, mass, divisor) / (ages[is_sent] + 1.0)).clip(1e-100, 1e100)
     levels[is_sent] = (np.frexp(energies * energies)[1] + _LEVEL_OFFSET).clip(1, 255)
     statistics = np.stack([levels, np.where(is_sent, 0, np.minimum(ages, _MAX_AGE) + 1)]).astype(np.uint8).tobytes()
     if row_weights is None:
@@ -102,6 +100,25 @@ def update_statistics(
     loads = np.where(is_sent, loads * (1 - block_weight / divisor), loads + added_loads)
     table = np.stack([loads, np.maximum(new_rates, rates * _RATE_DECAY)])
     return statistics + table.clip(0, 2**16 - 1).astype("<u2").tobytes()
+
+
+def _compute_row_energies(layout: RowLayout, is_sent: Array, mass: Float64Array, divisor: float) -> Float64Array:
+    """Return the sum of squares of each sent row of `mass / divisor`, added in a fixed order."""
+    sizes = layout.sizes[is_sent]
+    starts, energies = np.cumsum(layout.sizes, dtype=np.int64)[is_sent] - sizes, np.empty(len(sizes))
+    windows = sliding_window_view(mass if len(mass) >= ROW_SIZE else np.pad(mass, (0, ROW_SIZE)), ROW_SIZE)
+    for first in range(0, len(sizes), _CHUNK_ROW_COUNT):
+        chunk = slice(first, first + _CHUNK_ROW_COUNT)
+        squares = windows[np.minimum(starts[chunk], len(windows) - 1)]
+        for index in np.flatnonzero(sizes[chunk] < ROW_SIZE).tolist():
+            start, size = int(starts[first + index]), int(sizes[first + index])
+            squares[index, :size], squares[index, size:] = mass[start : start + size], 0
+        squares /= divisor
+        squares *= squares
+        while (width := squares.shape[1] // 2) > 0:
+            squares = squares[:, :width] + squares[:, width:]
+        energies[chunk] = squares[:, 0]
+    return energies
 
 
 def select_rows(layouts: Sequence[RowLayout], statistics: Sequence[bytes], stripe_index: int) -> Array:

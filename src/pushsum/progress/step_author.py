@@ -19,6 +19,7 @@ from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.weights import to_float
 from pushsum.codec.exact import encode_fixed_point, round_to_fixed_point
+from pushsum.codec.fixed_point import FixedPoint, Segments
 from pushsum.codec.masked_sums import measure_extent
 from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
@@ -192,13 +193,16 @@ class StepAuthor:
         self._unsent_indexes = None
         if (encoded := self._compute_mass(entries, header, collection.kind.projection)) is None:
             return None
-        (mass, extent), kind = encoded, self._create_kind()
-        segments = ((np.array(combine_bounds(entries)[1]) > 0) & find_large_segments(self._stripe)).tobytes()
+        (values, extent), kind = encoded, self._create_kind()
+        integers = values if isinstance(values, FixedPoint) else None
+        segments = Segments(self._context.get_bounds(collection))
+        mass = values.compute_values(segments) if isinstance(values, FixedPoint) else values
+        updated = ((np.array(combine_bounds(entries)[1]) > 0) & find_large_segments(self._stripe)).tobytes()
         terms = (Term(part, header.weight_units, mass),)
         # In pairs, the upload can be the rest of a step.
         mass = terms[0].compute_mass()
         commit = partial(self._commit_upload, entries, collection.kind.projection, self.log.remainder)
-        upload = Upload(kind, header, mass, True, commit, terms, segments, extent)
+        upload = Upload(kind, header, mass, True, commit, terms, updated, extent, integers if part.is_whole else None)
         return replace(
             upload,
             record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
@@ -244,7 +248,7 @@ class StepAuthor:
 
     def _compute_mass(
         self, entries: list[StepEntry], header: SumHeader, projection: Projection | None
-    ) -> tuple[Float64Array, bytes] | None:
+    ) -> tuple[Float64Array | FixedPoint, bytes] | None:
         """Return the values and the extent of the upload of `entries`, or None if `projection` does not suit them."""
         mass = reduce(add_masses, (decode_mass(entry.data, self._stripe.bounds) for entry in entries))
         grid_steps, peaks = map(np.array, combine_bounds(entries))
@@ -264,7 +268,8 @@ class StepAuthor:
         upload = project_upload(projector, mass, np.array(rms), grid_steps, extent, rng)
         if upload is None or row_counts is None:
             return upload
-        return np.concatenate([upload[0], row_counts[0]]), upload[1] + row_counts[1]
+        values = upload[0].compute_values(Segments(projector.mass_bounds))
+        return np.concatenate([values, row_counts[0]]), upload[1] + row_counts[1]
 
     def _may_lend(self) -> bool:
         """An earlier upload of the entry might still be published, with rows of the remainder."""

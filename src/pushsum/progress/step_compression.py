@@ -4,13 +4,13 @@ import math
 import random
 from collections.abc import Sequence
 from dataclasses import replace
-from itertools import pairwise
 
 import numpy as np
 
 from pushsum.accounts.state import ReplicaState
 from pushsum.base.arrays import Array, Float64Array
-from pushsum.codec.exact import round_to_grid
+from pushsum.codec.exact import round_to_fixed_point, round_to_grid
+from pushsum.codec.fixed_point import FixedPoint, Segments
 from pushsum.codec.masked_sums import MAX_PEAK_RATIO, build_spread_extent, measure_extent
 from pushsum.compression.projection import MAX_GRID_STEP, MIN_GRID_STEP, Projection, Projector, get_projector
 from pushsum.compression.rows import (
@@ -33,6 +33,8 @@ _LEVEL_OFFSET = 128
 _MIN_COMPRESSED_RMS, _MAX_COMPRESSED_RMS = 2.0**-60, 2.0**60
 # A member refuses a grid that is too fine for its step by this factor. The sum of all members then stays exact.
 _MAX_UPLOAD_INTEGER = 2.0**22
+# Up to this RMS in grid steps, the error of a float32 rotation is about the dither's resolution. It cannot overflow.
+_MAX_FLOAT32_SIGNAL, _MIN_FLOAT32_STEP = 2.0**6, 2.0**-100
 # By whether most rows are unsent. Steps are correlated, and the rows of frequent words have more energy than others,
 # so a sum can be this much wider than that of random steps. A wider one needs a refinement.
 _SPREAD_RATIOS = {False: 1.4, True: 1.6}
@@ -106,18 +108,20 @@ def draw_row_counts(
 
 def project_upload(
     projector: Projector, mass: Array, rms: Float64Array, grid_steps: Float64Array, extent: bytes, rng: random.Random
-) -> tuple[Float64Array, bytes] | None:
+) -> tuple[FixedPoint, bytes] | None:
     """Return the rounded projection of `mass` and its extent, or None if the projection's grid is far too fine.
 
     `grid_steps` and `extent` are those of the step, and stay for the segments that are not compressed. `rms` is that
     of whole tensors, and gives the spreads. The RMS of a segment would show in which rows a member has its words.
     """
     bounds, is_compressed = projector.mass_bounds, projector.layout.is_compressible
-    values = round_to_grid(projector.project_mass(mass), bounds, np.where(is_compressed, 1.0, grid_steps), rng)
-    peaks = np.array([np.abs(values[start:stop]).max() for start, stop in pairwise(bounds)]) * is_compressed
     row_fractions = _compute_row_fractions(projector.layout, projector.is_selected)
     units = np.where(is_compressed, projector.grid_steps, np.inf)
     signals = _predict_rms(rms, row_fractions) / units
+    is_narrow = signals.max() <= _MAX_FLOAT32_SIGNAL and units.min() >= _MIN_FLOAT32_STEP
+    projected = projector.project_mass(mass, np.float32 if is_narrow else np.float64)
+    values = round_to_fixed_point(projected, bounds, np.where(is_compressed, 1.0, grid_steps), rng)
+    peaks = np.ldexp(Segments(bounds).compute_peaks(values.integers) * is_compressed, values.exponents, dtype=float)
     signals *= np.where(row_fractions < 0.5, _SPREAD_RATIOS[True], _SPREAD_RATIOS[False])
     # Rounding adds less variance to values that are far below the grid's step.
     spreads = np.maximum(np.sqrt(signals**2 + np.minimum(signals, _ROUNDING_VARIANCE)), peaks / MAX_PEAK_RATIO)
