@@ -40,7 +40,7 @@ class Join:
     version: int = 0
     # The accounts of this generation have its weight. Later generations take that from the map.
     generation_number: int = 0
-    # Within a factor of 4 of the weight of its last step, or 0 if it has never saved one.
+    # Within a factor of 4 of the weight of its last step, or 0 if it has never saved one. See `mark_trainers`.
     step_weight: float = 0.0
     # The name in the device's certificate, or "". A peer that gets the join from the device sets it, never the device.
     name: str = ""
@@ -97,6 +97,10 @@ class JoinMap(Mapping[JoinId, Join]):
     @property
     def ids(self) -> Array:
         return self.rows[:, _ID]
+
+    @property
+    def step_weights(self) -> Array:
+        return self.rows[:, _STEP_WEIGHT].view("<f8")
 
     def __len__(self) -> int:
         return len(self.data) // (8 * self.word_count)
@@ -156,12 +160,19 @@ class JoinMap(Mapping[JoinId, Join]):
         known, candidates = self.select_rows(indexes[is_known]), other.select_rows(is_known)
         if known.data == candidates.data:
             return added
-        differs = (known._widen_rows(word_count) != candidates._widen_rows(word_count)).any(axis=1)
+        old_rows, new_rows = known._widen_rows(word_count), candidates._widen_rows(word_count)
+        # The other rows differ at most in their version and weights, so `Join.merge` would return one of the two.
+        needs_merge = (old_rows[:, _PEER_ID:] != new_rows[:, _PEER_ID:]).any(axis=1)
+        needs_merge |= old_rows[:, _VERSIONS] >> 32 != new_rows[:, _VERSIONS] >> 32
+        is_heavier = candidates.step_weights > known.step_weights
+        old_versions, new_versions = old_rows[:, _VERSIONS], new_rows[:, _VERSIONS]
+        is_newer = (new_versions > old_versions) | ((new_versions == old_versions) & is_heavier)
         changed = {
             key: merged
-            for key in known.ids[differs].tolist()
+            for key in known.ids[needs_merge].tolist()
             if (merged := (old := known[key]).merge(other[key])) is not old
         }
+        added = added.replace_rows(candidates.select_rows(is_newer & ~needs_merge))
         return added.replace_rows(JoinMap.from_mapping(changed))
 
     def replace_rows(self, other: "JoinMap") -> "JoinMap":
@@ -176,8 +187,13 @@ class JoinMap(Mapping[JoinId, Join]):
         return JoinMap(united.tobytes(), word_count)
 
     def compute_digests(self) -> Array:
-        """Return a u64 for each row. Words of zeros add nothing, so it does not depend on `word_count`."""
-        return _mix_words(_mix_words(self.rows * _WORD_FACTORS[: self.word_count]).sum(axis=1))
+        """Return a u64 for each row. Words of zeros add nothing, so it does not depend on `word_count`.
+
+        `mark_trainers` does not change it.
+        """
+        words = self.rows * _WORD_FACTORS[: self.word_count]
+        words[:, _STEP_WEIGHT] *= self.step_weights != _compute_joined_weights(self.rows)
+        return _mix_words(_mix_words(words).sum(axis=1))
 
     def check_invariants(self) -> None:
         """Raise ProtocolError unless `data` has whole rows that are sorted and in range."""
@@ -189,8 +205,7 @@ class JoinMap(Mapping[JoinId, Join]):
             raise ProtocolError("the ids in a list of joins must ascend, and be below 2**63")
         if not (self.rows[:, _PEER_ID] < 2**63).all():
             raise ProtocolError("Join.peer_id must be below 2**63")
-        step_weights = self.rows[:, _STEP_WEIGHT].view("<f8")
-        if not ((step_weights >= 0) & (step_weights <= MAX_JOINED_WEIGHT)).all():
+        if not ((self.step_weights >= 0) & (self.step_weights <= MAX_JOINED_WEIGHT)).all():
             raise ProtocolError(f"Join.step_weight must be from 0 to {MAX_JOINED_WEIGHT:g}")
         if (names := self._view_names()).any():
             is_printable = (names >= ord("!")) & (names <= ord("~"))
@@ -262,7 +277,20 @@ def select_members(joins: JoinMap) -> JoinMap:
 
 
 def select_untrained(joins: JoinMap) -> JoinMap:
-    return joins.select_rows(joins.rows[:, _STEP_WEIGHT].view("<f8") == 0)
+    return joins.select_rows(joins.step_weights == 0)
+
+
+def mark_trainers(joins: JoinMap, author_ids: Array) -> JoinMap:
+    """Return the untrained joins of the ascending `author_ids`, with their joined weight as their `step_weight`.
+
+    Every peer derives this from the branches, so it needs no message. Any recorded weight has a later version.
+    """
+    if not (len(author_ids) and (untrained := select_untrained(joins))):
+        return JoinMap()
+    indexes = np.minimum(author_ids.searchsorted(untrained.ids), len(author_ids) - 1)
+    rows = untrained.rows[author_ids[indexes] == untrained.ids]
+    rows[:, _STEP_WEIGHT] = _compute_joined_weights(rows).view("<u8")
+    return JoinMap(rows.tobytes(), joins.word_count)
 
 
 def encode_joins(joins: Mapping[JoinId, Join]) -> bytes:
@@ -283,6 +311,11 @@ def _encode_row(join_id: JoinId, join: Join) -> bytes:
     high, low = divmod(join.generation_number, 2**32)
     fields = join.version, low, join.step_weight, join.peer_id, high, join.name_version
     return _ROW.pack(join_id, join.weight_units.to_bytes(16, "little"), *fields) + join.name.encode()
+
+
+def _compute_joined_weights(rows: Array) -> Array:
+    weights: Array = np.minimum(rows[:, _WEIGHT_HIGH] + rows[:, _WEIGHT_LOW] * 2.0**-64, MAX_JOINED_WEIGHT)
+    return weights
 
 
 def _mix_words(words: Array) -> Array:

@@ -113,6 +113,15 @@ class ReplicaState:
         """Return the stripe's divisor."""
         return max(0, self.accounts[stripe_index].total.weight_units + self.get_carried_weight_units(stripe_index))
 
+    def has_member_count(self, min_count: int) -> bool:
+        """Return whether the swarm has `min_count` members. While the map of joins lacks weight, all authors count."""
+        if self.join_totals.member_count >= min_count:
+            return True
+        if self.get_weight_units(0) <= self.join_totals.weight_units_by_generation.total():
+            return False
+        manifests = self.accounts[0].total.manifest, self.progress[0].manifest
+        return any(len(each.list_author_ids()) >= min_count for each in manifests)
+
     def compute_joined_digest(self) -> int:
         """Return a digest of the peer's joined model, as far as the logs have it unrounded."""
         return sum(entry.model_digest for log in self.logs for entry in log.entries) % 2**63

@@ -448,6 +448,7 @@ class Engine:
                 self._pace.record_download(*download)
             stripe.tracker.advance(failure_s)
             stripe.uploader.remove_expired_uploads()
+        self._joins.mark_branch_authors()
         self._witnesses.advance(is_alone=is_alone, is_leaving=self._handover.goal is Goal.LEAVE)
         if self.needs_new_id:
             return

@@ -17,6 +17,7 @@ from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import StepQueueFullError
 from pushsum.progress.activity import Activity, is_untrained, limit_step_weight
+from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
 from pushsum.progress.step_compression import fits_levels
 from pushsum.progress.step_staleness import drop_step
 from pushsum.roster.context import Context
@@ -161,6 +162,9 @@ class Steps:
             )
         self._activity.record_step(context, next_weight)
         self._saved_times.put(update_index, context.clock.now)
+        if state.peer_id == state.join_id and state.join_totals.member_count >= MIN_PRIVATE_MEMBER_COUNT:
+            # No privacy rule of such a swarm counts trainers, so the others can wait for the block with this step.
+            self._joins.mark_trainers(np.array([state.join_id], np.uint64))
         join = state.joins[state.join_id]
         if not next_weight / _MAX_STEP_WEIGHT_RATIO <= join.step_weight <= next_weight * _MAX_STEP_WEIGHT_RATIO:
             self._record_step_weight(next_weight)

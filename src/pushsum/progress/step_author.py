@@ -41,6 +41,8 @@ from pushsum.wire.messages.offers import EntryOffer, Offerer
 
 # With this many trainers, full batches are frequent enough that every step waits for one.
 MIN_PRIVATE_TRAINER_COUNT = 32
+# With this many members too, since the first steps of a fleet precede any count of its trainers.
+MIN_PRIVATE_MEMBER_COUNT = 32
 # `round_to_fixed_point` keeps every step that is within these limits.
 _MIN_STEP, _MIN_STEP_RATIO = 2.0**-1000, 2.0**-46
 # A member that stops in a batch delays the others, so a peer whose last run ended with a step waits this long.
@@ -94,7 +96,9 @@ class StepAuthor:
         min_count = settings.min_aggregation_count
         threshold = min_count if self._activity.has_budget else max(min_count, MIN_PRIVATE_TRAINER_COUNT)
         return self._context.has_masked_batches and (
-            settings.small_batch_policy == "hold" or trainer_count >= threshold
+            settings.small_batch_policy == "hold"
+            or trainer_count >= threshold
+            or self._context.state.has_member_count(max(min_count, MIN_PRIVATE_MEMBER_COUNT))
         )
 
     @property

@@ -5,7 +5,8 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from pushsum.accounts.joins import Join, JoinId, JoinMap, decode_joins, encode_joins
+from pushsum.accounts.joins import Join, JoinId, JoinMap, decode_joins, encode_joins, mark_trainers
+from pushsum.accounts.manifest import view_rows
 from pushsum.accounts.records import JoinsMerged
 from pushsum.base.arrays import Array
 from pushsum.base.contacts import Contact
@@ -51,6 +52,8 @@ class JoinGossip:
         self._copies: dict[int, Call[CallBody]] = {}
         # The `name_version` of the own join when its name was last found to be revoked.
         self._revoked_name_version: int | None = None
+        # The map, and the size of the first stripe's manifest of steps, from which the trainers were last marked.
+        self._marked: tuple[JoinMap | None, int] = None, 0
         self.digest = 0
         self.recompute_digest()
 
@@ -78,8 +81,8 @@ class JoinGossip:
         known, received = self._context.state.joins, JoinMap.from_mapping(joins)
         if newer := known.find_newer(received):
             newer = newer.replace_rows(self._find_revoked_joins(newer))
-            self._toggle_digests(known.select_ids(newer.ids))
-            self._toggle_digests(newer)
+            previous_digests = self._toggle_digests(known.select_ids(newer.ids))
+            is_changed = _find_absent(self._toggle_digests(newer), previous_digests)
             # Any neighbor can restore the others, so only a join that its own peer has sent is worth a sync.
             if sender_id is None:
                 is_first_copy = any(map(self._context.connections.get_by_peer_id, newer.list_peer_ids()))
@@ -89,9 +92,14 @@ class JoinGossip:
             self._update_digest()
             self._check_own_name()
             if should_flood:
-                self._flood.add_joins(newer)
+                self._flood.add_joins(newer.select_rows(is_changed))
         if sender_id is not None:
             self._flood.record_sender(sender_id, received)
+
+    def mark_trainers(self, author_ids: Array) -> None:
+        """Save that the peers with the ascending `author_ids` have saved a step. The digests stay the same."""
+        if marked := mark_trainers(self._context.state.joins, author_ids):
+            self._context.write(JoinsMerged(encode_joins(marked)), False)
 
     def mark_revoked_joins(self) -> None:
         """Call it after a revocation list has been installed."""
@@ -150,6 +158,13 @@ class JoinGossip:
         if self._context.state.has_joined and self.copy_count < _COPY_COUNT:
             self._send_copies()
         self._flood.advance(self.digest)
+
+    def mark_branch_authors(self) -> None:
+        state = self._context.state
+        data = state.progress[0].manifest.data
+        if self._marked[0] is not state.joins or self._marked[1] != len(data):
+            self.mark_trainers(view_rows(data)[:, 0])
+            self._marked = state.joins, len(data)
 
     def _send_copies(self) -> None:
         """A neighbor that has refused the join is asked again only if it was leaving."""
@@ -238,9 +253,10 @@ class JoinGossip:
         count = min(len(self._context.state.joins), 2 ** (64 - _HASH_BIT_COUNT) - 1)
         self.digest = count << _HASH_BIT_COUNT | int(self._fold_digests(1)[0]) % 2**_HASH_BIT_COUNT
 
-    def _toggle_digests(self, joins: JoinMap) -> None:
-        """Add `joins` to the digests, or remove them."""
-        np.bitwise_xor.at(self._bucket_digests, joins.ids % _MAX_BUCKET_COUNT, joins.compute_digests())
+    def _toggle_digests(self, joins: JoinMap) -> Array:
+        """Add `joins` to the digests of the buckets, or remove them. Return their own digests."""
+        np.bitwise_xor.at(self._bucket_digests, joins.ids % _MAX_BUCKET_COUNT, digests := joins.compute_digests())
+        return digests
 
 
 class _Flood:

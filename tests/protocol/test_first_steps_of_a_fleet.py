@@ -1,0 +1,53 @@
+"""A fleet's first steps send no joins, and wait for full batches."""
+
+import pytest
+
+from pushsum.accounts.joins import JoinMap
+from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.reports import JoinList, JoinsRequest
+from tests.protocol.faults import record_messages
+from tests.protocol.support import create_swarm, get_node, submit_update, sum_counter
+
+NAMES = [f"p{index}" for index in range(MIN_PRIVATE_MEMBER_COUNT)]
+
+
+@pytest.fixture
+def swarm():
+    swarm = create_swarm(NAMES, stripe_count=1)
+    swarm.run_rounds(8)
+    return swarm
+
+
+def test_first_steps_of_about_the_joined_weight_send_no_joins(swarm):
+    sent = record_messages(swarm)
+    for name in NAMES[:20]:
+        submit_update(swarm, name, 1.0, step_weight=2.0)
+    swarm.run_rounds(10)
+    assert not any(isinstance(each, JoinList) or isinstance(find_body(each), JoinsRequest) for *_, each in sent)
+    assert {device.get_status().trainer_count for device in swarm.list_running()} == {20}
+    assert len({device.state.replica.joins.data for device in swarm.list_running()}) == 1
+
+
+def test_a_first_step_of_another_weight_is_recorded(swarm):
+    submit_update(swarm, NAMES[0], 1.0, step_weight=50.0)
+    swarm.run_rounds(3)
+    join_id = swarm.devices[NAMES[0]].state.replica.join_id
+    assert {device.state.replica.joins[join_id].step_weight for device in swarm.list_running()} == {50.0}
+
+
+def test_first_steps_wait_for_a_full_batch(swarm):
+    for name in NAMES[:7]:
+        submit_update(swarm, name, 1.0, step_weight=1.0)
+    swarm.run_rounds(5)
+    assert not swarm.devices[NAMES[0]].get_status().has_trained
+    submit_update(swarm, NAMES[7], 1.0, step_weight=1.0)
+    swarm.run_rounds(4)
+    assert sum_counter(swarm, "steps_published") == 8 and not sum_counter(swarm, "exposed_steps")
+
+
+def test_a_newcomer_that_lacks_the_joins_counts_the_authors(swarm):
+    state = swarm.devices[NAMES[0]].state.replica
+    state.joins = JoinMap.from_mapping({state.join_id: state.joins[state.join_id]})
+    del state.join_totals
+    assert get_node(swarm, NAMES[0]).engine._stripes[0].step_author.needs_full_batch
