@@ -31,6 +31,10 @@ class TokenBucket:
         self.reserve(now, refill_s, capacity * refill_s)
         return True
 
+    def compute_ready_time(self, refill_s: float, capacity: int = 1) -> float:
+        """Return the time from which `try_take` succeeds."""
+        return self._full_at - (capacity - 1) * refill_s
+
     def reserve(self, now: float, cost_s: float, capacity_s: float) -> float:
         """Take `cost_s` of refill time from a bucket that holds `capacity_s`. Return when it is no longer overdrawn."""
         self._full_at = max(self._full_at, now) + cost_s

@@ -58,7 +58,7 @@ from pushsum.replication.witnesses import Witnesses
 from pushsum.roster.context import Context
 from pushsum.roster.isolation import Isolation
 from pushsum.roster.join_gossip import JoinGossip
-from pushsum.roster.limit_checks import check_joins, check_offer
+from pushsum.roster.limit_checks import check_joins
 from pushsum.roster.neighbors import Neighbors
 from pushsum.rpc.calls import Request
 from pushsum.settings import SwarmSettings
@@ -414,13 +414,7 @@ class Engine:
                 check_joins(connection, joins := decode_joins(message.data))
                 self._joins.merge_joins(joins, connection.contact.peer_id)
             case OfferList():
-                for offer, hop_count in message.offers:
-                    check_offer(connection, offer)
-                    author = self._context.resolve_contact(offer.author, connection.contact.peer_id)
-                    self._offers.route_offer(
-                        offer if author is offer.author else replace(offer, author=author), hop_count + 1
-                    )
-                return not any(self._stripes[offer.stripe_index].ownership.term for offer, _ in message.offers)
+                return self._offers.handle_list(connection, message)
             case _:
                 return self._context.calls.handle_message(connection, message)
         return False

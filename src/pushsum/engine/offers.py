@@ -1,14 +1,26 @@
-"""Forwards offers to their stripe's owner, each to the neighbor from which the owner's heartbeat came first."""
+"""Forwards offers to their stripe's owner, each to the neighbor from which the owner's heartbeat came first.
 
+The peers near an owner forward the offers of thousands, and a message costs as much as dozens of offers. So a busy
+forwarder gathers them into few lists, and a busy owner advances once for several lists.
+"""
+
+from dataclasses import replace
+
+from pushsum.base.limits import TokenBucket
 from pushsum.engine.stripe import StripeInstance
 from pushsum.metrics.collector import MetricCollector
+from pushsum.overlay.connection import Connection
 from pushsum.roster.context import Context
+from pushsum.roster.limit_checks import check_offer
 from pushsum.roster.owners import OwnerRoute
 from pushsum.wire.messages.offers import MAX_OFFER_COUNT, MAX_OFFER_HOP_COUNT, EntryOffer, OfferList
+from pushsum.wire.packed_offers import RoutedOffer, decode_offers, encode_offers
 
 _POSITION_BIT_COUNT = 32
 # A peer moves to other batches after about this many uploads of the whole model. Each move costs handshakes.
 _UPLOADS_PER_POSITION = 16
+# After a burst of this many lists, a forwarder sends, and an owner advances, once in this many rounds.
+_BURST_LIST_COUNT, _LIST_INTERVAL_ROUNDS = 32, 0.01
 
 
 class OfferRouter:
@@ -16,8 +28,11 @@ class OfferRouter:
         self._context = context
         self._stripes = stripes
         self._metrics = metrics
-        # By the peer id of the next hop. It is emptied in each batch of events.
-        self._queued: dict[int, list[tuple[EntryOffer, int]]] = {}
+        # By the peer id of the next hop.
+        self._queued: dict[int, list[RoutedOffer]] = {}
+        # Whether `_queued` has an offer of this peer or a full list, which do not wait for `_send_bucket`.
+        self._is_urgent = False
+        self._send_bucket, self._advance_bucket = TokenBucket(), TokenBucket()
         # `EntryOffer.position` for all stripes, so that they share their batches' connections and mask secrets.
         self.position = context.rng.getrandbits(_POSITION_BIT_COUNT)
 
@@ -29,6 +44,19 @@ class OfferRouter:
         if self._context.rng.random() * _UPLOADS_PER_POSITION * len(self._stripes) < 1:
             self.position = self._context.rng.getrandbits(_POSITION_BIT_COUNT)
 
+    def handle_list(self, sender: Connection, message: OfferList) -> bool:
+        """Route the offers of `message`, and return whether `send_offers` is all that must follow now.
+
+        Raise ProtocolError if one is invalid, or exceeds the limits of the certificate of `sender`.
+        """
+        resolve_contact = self._context.connections.resolve_contact
+        for offer, hop_count in decode_offers(message):
+            check_offer(sender, offer)
+            author = resolve_contact(offer.author, sender)
+            self.route_offer(offer if author is offer.author else replace(offer, author=author), hop_count + 1)
+        is_owner = any(self._stripes[each.stripe_index].ownership.term for each in message.groups)
+        return not (is_owner and self._try_take_token(self._advance_bucket))
+
     def route_offer(self, offer: EntryOffer, hop_count: int) -> None:
         """Take or queue `offer`. One that has no route is dropped, and its author repeats it at the next heartbeat."""
         stripe = self._stripes[offer.stripe_index]
@@ -37,7 +65,9 @@ class OfferRouter:
         elif term is not None:
             stripe.ownership.handle_offer(term, offer)
         elif (route := stripe.tracker.route) is not None and hop_count < MAX_OFFER_HOP_COUNT:
-            self._queued.setdefault(self._choose_next_hop(offer, route), []).append((offer, hop_count))
+            queued = self._queued.setdefault(self._choose_next_hop(offer, route), [])
+            queued.append((offer, hop_count))
+            self._is_urgent |= not hop_count or len(queued) >= MAX_OFFER_COUNT
 
     def _choose_next_hop(self, offer: EntryOffer, route: OwnerRoute) -> int:
         """An announcement must reach the owner before its next block, so it bypasses a forwarder that has stopped."""
@@ -50,8 +80,18 @@ class OfferRouter:
         return self._context.rng.choice(peer_ids) if peer_ids else route.next_hop_id
 
     def send_offers(self) -> None:
-        connections, queued, self._queued = self._context.connections, self._queued, {}
+        if not (self._queued and (self._is_urgent or self._try_take_token(self._send_bucket))):
+            return
+        connections, queued, self._queued, self._is_urgent = self._context.connections, self._queued, {}, False
         for peer_id, offers in queued.items():
             if (connection := connections.get_by_peer_id(peer_id)) is not None:
-                for start in range(0, len(offers), MAX_OFFER_COUNT):
-                    connections.send(connection, OfferList(tuple(offers[start : start + MAX_OFFER_COUNT])))
+                for message in encode_offers(offers):
+                    connections.send(connection, message)
+
+    def _try_take_token(self, bucket: TokenBucket) -> bool:
+        """Take a token and return True, or schedule the timer for the next one."""
+        clock = self._context.clock
+        refill_s = _LIST_INTERVAL_ROUNDS * clock.period_s
+        if not (has_token := bucket.try_take(clock.now, refill_s, _BURST_LIST_COUNT)):
+            clock.schedule(bucket.compute_ready_time(refill_s, _BURST_LIST_COUNT))
+        return has_token

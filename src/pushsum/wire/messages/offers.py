@@ -63,10 +63,6 @@ class EntryOffer:
     # Whether its steps include the author's remainder, so that a sparse block would return most of that to it.
     needs_all_rows: bool = False
 
-    def check_invariants(self) -> None:
-        if (self.kind.lane is Lane.METRIC) != (self.metrics is not None):
-            raise ProtocolError("EntryOffer.metrics must be set for the lane METRIC, and only for that")
-
 
 @dataclass(frozen=True, slots=True)
 class Offerer:
@@ -99,7 +95,22 @@ class TrainerList:
 
 
 @dataclass(frozen=True, slots=True)
-class OfferList:
-    """Offers on their way to the owners, each with the number of peers that have forwarded it."""
+class OfferGroup:
+    """The fields of `EntryOffer` that many offers of a list have in common."""
 
-    offers: Annotated[tuple[tuple[EntryOffer, Count], ...], MaxLength(MAX_OFFER_COUNT)]
+    stripe_index: StripeIndex
+    kind: UploadKind
+    metrics: OfferedWindow | None
+    base_heights: Heights | None
+
+    def check_invariants(self) -> None:
+        if (self.kind.lane is Lane.METRIC) != (self.metrics is not None):
+            raise ProtocolError("OfferGroup.metrics must be set for the lane METRIC, and only for that")
+
+
+@dataclass(frozen=True, slots=True)
+class OfferList:
+    """Offers on their way to the owners, as `wire/packed_offers.py` encodes them. Each row names one of `groups`."""
+
+    groups: Annotated[tuple[OfferGroup, ...], MaxLength(MAX_OFFER_COUNT)]
+    rows: bytes

@@ -1,0 +1,169 @@
+"""The rows of an `OfferList`. An owner decodes one for each trainer in every round, and JSON would take 5 times as long.
+
+A row is `_HEAD`, followed by the six byte strings whose sizes it has. See docs/wire-format.md#offers.
+"""
+
+import struct
+import zlib
+from collections.abc import Iterable, Iterator
+
+from pushsum.accounts.cohorts import MAX_COHORT_WEIGHT, StepBase
+from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.sums import MAX_HEIGHT
+from pushsum.base.constraints import compile_check
+from pushsum.base.contacts import Contact
+from pushsum.base.weights import MAX_JOINED_WEIGHT, MAX_UNITS
+from pushsum.errors import ProtocolError
+from pushsum.wire.messages.collections import Capability
+from pushsum.wire.messages.offers import MAX_OFFER_COUNT, Announcement, EntryOffer, OfferGroup, OfferList
+
+# An offer, and the number of peers that have forwarded it.
+RoutedOffer = tuple[EntryOffer, int]
+
+# The fields that most rows share come first, so that zlib finds one long match for them.
+_HEAD = struct.Struct("<HBHBIQQIIIBIIdddIQQ")
+_HAS_UPDATE, _IS_SLOW, _MAY_LEND, _NEEDS_ALL_ROWS = 1, 2, 4, 8
+_HAS_ANNOUNCEMENT, _IS_EXPLICIT, _IS_FIRST, _HAS_BASE, _IS_FIRST_BASE = 16, 32, 64, 128, 256
+_MAX_ROWS_SIZE_BYTES = 4 << 20
+_MAX_RENEWAL_ROUNDS = 2**32 - 1
+# zlib's level, method, window bits and memory level. Its defaults clear 256 kB for each list.
+_COMPRESSION_PARAMETERS = 2, zlib.DEFLATED, 12, 5
+_CAPABILITIES = tuple(Capability)
+_NO_ANNOUNCEMENT, _NO_BASE = Announcement(), StepBase(0, 0.0)
+_check_offer = compile_check(EntryOffer)
+
+
+def encode_offers(offers: Iterable[RoutedOffer]) -> Iterator[OfferList]:
+    """Yield lists that have `offers` in their order. An offer that is too large for any list is omitted."""
+    groups: list[OfferGroup] = []
+    rows: list[bytes] = []
+    indexes: dict[object, int] = {}
+    size_bytes = 0
+    for offer, hop_count in offers:
+        if len(row := _encode_row(offer, hop_count)) > _MAX_ROWS_SIZE_BYTES // 2:
+            continue
+        if len(rows) == MAX_OFFER_COUNT or size_bytes + len(row) > _MAX_ROWS_SIZE_BYTES:
+            yield _build_list(groups, rows)
+            groups, rows, indexes, size_bytes = [], [], {}, 0
+        heights = offer.base_heights
+        key = offer.stripe_index, offer.kind, offer.metrics, None if heights is None else tuple(heights.items())
+        if (index := indexes.setdefault(key, len(groups))) == len(groups):
+            groups.append(OfferGroup(offer.stripe_index, offer.kind, offer.metrics, heights))
+        rows.append(index.to_bytes(2, "little") + row[2:])
+        size_bytes += len(row)
+    if rows:
+        yield _build_list(groups, rows)
+
+
+def decode_offers(message: OfferList) -> list[RoutedOffer]:
+    """Return the offers in `message`, whose `groups` the caller has checked. Raise ProtocolError if one is invalid."""
+    decompressor, offset = zlib.decompressobj(), 0
+    offers: list[RoutedOffer] = []
+    try:
+        data = decompressor.decompress(message.rows, _MAX_ROWS_SIZE_BYTES + 1)
+        if len(data) > _MAX_ROWS_SIZE_BYTES or not decompressor.eof or decompressor.unused_data:
+            raise ProtocolError(f"OfferList.rows must be one zlib stream of at most {_MAX_ROWS_SIZE_BYTES} bytes")
+        while offset < len(data) and len(offers) < MAX_OFFER_COUNT:
+            offset = _decode_row(data, offset, message.groups, offers)
+    except (zlib.error, struct.error, IndexError) as error:
+        raise ProtocolError(f"OfferList.rows is malformed: {error}") from error
+    if offset != len(data):
+        raise ProtocolError(f"OfferList.rows must have at most {MAX_OFFER_COUNT} rows, and end with the last of them")
+    return offers
+
+
+def _build_list(groups: list[OfferGroup], rows: list[bytes]) -> OfferList:
+    compressor = zlib.compressobj(*_COMPRESSION_PARAMETERS)
+    return OfferList(tuple(groups), compressor.compress(b"".join(rows)) + compressor.flush())
+
+
+def _encode_row(offer: EntryOffer, hop_count: int) -> bytes:
+    """Return the row of `offer`, with a group index of 0."""
+    author, manifest, announcement = offer.author, offer.manifest, offer.announcement or _NO_ANNOUNCEMENT
+    base, units = announcement.base or _NO_BASE, offer.divisor_units
+    flags = (
+        _HAS_UPDATE * offer.has_update
+        | _IS_SLOW * offer.is_slow
+        | _MAY_LEND * offer.may_lend
+        | _NEEDS_ALL_ROWS * offer.needs_all_rows
+        | _HAS_ANNOUNCEMENT * (offer.announcement is not None)
+        | _IS_EXPLICIT * announcement.is_explicit
+        | _IS_FIRST * announcement.is_first
+        | _HAS_BASE * (announcement.base is not None)
+        | _IS_FIRST_BASE * base.is_first
+    )
+    divisor = units.to_bytes((units.bit_length() + 7) // 8, "little")
+    address = (author.address or "").encode(errors="replace")
+    rendezvous = (author.rendezvous or "").encode(errors="replace")
+    head = _HEAD.pack(
+        0,
+        hop_count,
+        flags,
+        offer.capability,
+        min(announcement.renewal_rounds, _MAX_RENEWAL_ROUNDS),
+        base.step_count,
+        announcement.last_base_step_count,
+        len(manifest.data),
+        len(manifest.parts),
+        len(offer.step_levels),
+        len(divisor),
+        len(address),
+        len(rendezvous),
+        offer.step_weight,
+        announcement.next_weight,
+        base.announced_weight,
+        offer.position,
+        author.incarnation,
+        author.peer_id,
+    )
+    return b"".join((head, manifest.data, manifest.parts, offer.step_levels, divisor, address, rendezvous))
+
+
+def _decode_row(data: bytes, offset: int, groups: tuple[OfferGroup, ...], offers: list[RoutedOffer]) -> int:
+    """Append the offer at `offset` to `offers`, and return the end of its row, which may be beyond that of `data`."""
+    fields = _HEAD.unpack_from(data, offset)
+    group_index, hop_count, flags, capability, renewal_rounds, step_count, last_step_count = fields[:7]
+    data_size, parts_size, levels_size, divisor_size, address_size, rendezvous_size = fields[7:13]
+    step_weight, next_weight, announced_weight, position, incarnation, peer_id = fields[13:]
+    start = offset + _HEAD.size
+    manifest = Manifest(data[start : (start := start + data_size)], data[start : (start := start + parts_size)])
+    step_levels = data[start : (start := start + levels_size)]
+    divisor_units = int.from_bytes(data[start : (start := start + divisor_size)], "little")
+    address = data[start : (start := start + address_size)].decode(errors="replace")
+    rendezvous = data[start : (start := start + rendezvous_size)].decode(errors="replace")
+    group, announcement = groups[group_index], None
+    if flags & _HAS_ANNOUNCEMENT:
+        base = StepBase(step_count, announced_weight, flags & _IS_FIRST_BASE > 0) if flags & _HAS_BASE else None
+        is_explicit, is_first = flags & _IS_EXPLICIT > 0, flags & _IS_FIRST > 0
+        announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_step_count)
+    offer = EntryOffer(
+        group.stripe_index,
+        Contact(peer_id, incarnation, address or None, rendezvous or None),
+        manifest,
+        group.kind,
+        _CAPABILITIES[capability],
+        position,
+        flags & _HAS_UPDATE > 0,
+        flags & _IS_SLOW > 0,
+        step_weight,
+        divisor_units,
+        group.metrics,
+        group.base_heights,
+        flags & _MAY_LEND > 0,
+        step_levels,
+        announcement,
+        flags & _NEEDS_ALL_ROWS > 0,
+    )
+    manifest.check_invariants()
+    is_in_range = (
+        0 <= step_weight <= MAX_JOINED_WEIGHT
+        and 0 <= next_weight <= MAX_JOINED_WEIGHT
+        and 0 <= announced_weight <= MAX_COHORT_WEIGHT
+        and step_count <= MAX_HEIGHT >= last_step_count
+        and divisor_units <= MAX_UNITS
+    )
+    if not is_in_range:
+        # This is slower, and names the field.
+        _check_offer(offer, group.stripe_index + 1)
+    offers.append((offer, hop_count))
+    return start
