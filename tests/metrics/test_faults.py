@@ -15,6 +15,7 @@ from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.metrics import MetricLayout, MetricSum, MetricSumsRequest, MetricTotal
 from pushsum.wire.messages.offers import OfferList
+from pushsum.wire.packed_offers import decode_offers, encode_offers
 from tests.metrics.support import (
     create_fleet,
     find_collector,
@@ -128,10 +129,10 @@ def test_a_collection_of_metrics_that_hangs_delays_no_update_and_no_transfer():
 @pytest.mark.parametrize("encoded_names", [b"\xff", b"a\n\nb", b"x" * 65, b"a\n" * 16 + b"a"])
 def test_an_offer_with_invalid_names_closes_its_connection(encoded_names):
     def replace_names(_, __, message):
-        if not (isinstance(message, OfferList) and (offer := message.offers[0][0]).metrics):
+        if not (isinstance(message, OfferList) and (offer := decode_offers(message)[0][0]).metrics):
             return message
         window = dataclasses.replace(offer.metrics, encoded_names=encoded_names)
-        return OfferList(((dataclasses.replace(offer, metrics=window), 0),))
+        return next(encode_offers([(dataclasses.replace(offer, metrics=window), 0)]))
 
     swarm = create_fleet("ab")
     record_losses(swarm, "ab")

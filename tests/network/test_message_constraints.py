@@ -9,7 +9,8 @@ from pushsum.errors import ProtocolError
 from pushsum.wire import messages
 from pushsum.wire.messages import calls
 from pushsum.wire.messages.collections import Capability, UploadKind
-from pushsum.wire.messages.offers import Offerer, OfferList
+from pushsum.wire.messages.offers import Offerer
+from pushsum.wire.packed_offers import encode_offers
 from pushsum.wire.validation import check_message
 
 STRIPE_COUNT = 3
@@ -24,7 +25,7 @@ def build_reply(digest, size_bytes):
 def build_offer_list(stripe_index):
     offerer = Offerer(CONTACT, Capability.REACHABLE, 0, is_slow=False)
     offer = offerer.create_offer(stripe_index, Manifest(), UploadKind(Lane.UPDATE), has_update=True)
-    return OfferList(((offer, 0),))
+    return next(encode_offers([(offer, 0)]))
 
 
 @pytest.mark.parametrize(
@@ -36,7 +37,7 @@ def build_offer_list(stripe_index):
         ("CallStatus.call_id", lambda call_id: calls.CallStatus(call_id, calls.CallStatusCode.PENDING), 0, -1),
         ("PayloadReference.size_bytes", lambda size_bytes: build_reply(bytes(16), size_bytes), 1, 0),
         ("PayloadReference.digest", lambda size_bytes: build_reply(bytes(size_bytes), 1), 16, 15),
-        ("EntryOffer.stripe_index", build_offer_list, 2, 3),
+        ("OfferGroup.stripe_index", build_offer_list, 2, 3),
         (
             "remaining_count",
             lambda count: messages.IntroductionRequest(1, 1, True, messages.RelayChain(CONTACT, count, None, (), (1,))),

@@ -7,6 +7,7 @@ import pytest
 
 from pushsum.accounts import recent_authors
 from pushsum.wire.messages.offers import OfferList
+from pushsum.wire.packed_offers import decode_offers
 from tests.protocol.faults import expect_failure, get_value, record_messages, set_owner
 from tests.protocol.support import FixedWorkload, create_swarm, get_node, list_owners, wait_until
 from tests.training.simulated_peer import Phone
@@ -179,7 +180,11 @@ def test_a_trainer_that_makes_a_step_a_round_sends_only_the_offers_of_its_steps(
         announce_steps(swarm)
         swarm.run_rounds(1)
     offers = [
-        each for *_, message in sent if isinstance(message, OfferList) for each, hops in message.offers if not hops
+        each
+        for *_, message in sent
+        if isinstance(message, OfferList)
+        for each, hops in decode_offers(message)
+        if not hops
     ]
     assert len(offers) >= 10 * len(NAMES)
     assert [each for each in offers if each.announcement and not each.manifest] == []

@@ -11,6 +11,7 @@ from pushsum.base.weights import to_units
 from pushsum.errors import ProtocolError
 from pushsum.roster.limit_checks import check_upload
 from pushsum.wire.messages.offers import OfferList
+from pushsum.wire.packed_offers import decode_offers, encode_offers
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -68,7 +69,8 @@ def test_an_aggregator_refuses_an_upload_that_exceeds_its_offer(step_weight, rea
     def understate_offers(sender, receiver, message):
         if sender != "phone" or not isinstance(message, OfferList):
             return message
-        return OfferList(tuple((replace(offer, step_weight=1.0, has_update=False), 0) for offer, _ in message.offers))
+        offers = [(replace(offer, step_weight=1.0, has_update=False), 0) for offer, _ in decode_offers(message)]
+        return next(encode_offers(offers))
 
     swarm = create_limited_swarm(is_modified=True)
     # The join then records no new step weight.

@@ -16,7 +16,9 @@ from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages import MESSAGE_SERIALIZER
 from pushsum.wire.messages.calls import InlinePayload
 from pushsum.wire.messages.handover import SuccessorRequest
+from pushsum.wire.messages.offers import OfferList
 from pushsum.wire.messages.reports import JoinList
+from pushsum.wire.packed_offers import decode_offers, encode_offers
 from tests.fuzzing import BOUNDARY_INTEGERS, limit_memory, mutate_bytes
 from tests.protocol.faults import audit_disks
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, sum_counter
@@ -26,6 +28,8 @@ def mutate_value(value, rng):
     """Return `value` with one part changed, and of the same type."""
     if isinstance(value, JoinList):
         return JoinList(encode_joins(mutate_value(dict(decode_joins(value.data)), rng)))
+    if isinstance(value, OfferList) and rng.random() < 0.8:
+        return next(encode_offers(mutate_value(decode_offers(value), rng)), value)
     if dataclasses.is_dataclass(value) and (fields := [each for each in dataclasses.fields(value) if each.init]):
         name = rng.choice(fields).name
         return dataclasses.replace(value, **{name: mutate_value(getattr(value, name), rng)})

@@ -11,6 +11,7 @@ from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MassRequest
 from pushsum.wire.messages.offers import OfferList
 from pushsum.wire.messages.reports import JoinList
+from pushsum.wire.packed_offers import decode_offers
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -106,7 +107,7 @@ def test_the_authors_of_a_long_collection_do_not_repeat_their_offers(monkeypatch
 
     def watch_message(sender, receiver, message):
         if isinstance(message, OfferList):
-            offered_ids.extend(offer.author.peer_id for offer, hop_count in message.offers if not hop_count)
+            offered_ids.extend(offer.author.peer_id for offer, hop_count in decode_offers(message) if not hop_count)
         return None if isinstance(find_body(message), MassRequest) and swarm.scheduler.now < released_at else message
 
     swarm.network.intercept = watch_message

@@ -16,6 +16,7 @@ from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_c
 from pushsum.wire.messages import Addresses, DialBackRequest, Introduction, IntroductionRequest, PeerHello, Shuffle
 from pushsum.wire.messages.offers import OfferList
 from pushsum.wire.messages.reports import NeighborReport
+from pushsum.wire.packed_offers import decode_offers
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -64,7 +65,7 @@ def test_a_listener_behind_nat_is_never_gossiped_as_public(nat_kind):
             owners = [each.heartbeat.owner for each in message.stripes if each.heartbeat]
             addresses.update(each.address for each in (*owners, message.sample, *message.punch_candidates) if each)
         elif isinstance(message, OfferList):
-            addresses.update(offer.author.address for offer, _ in message.offers)
+            addresses.update(offer.author.address for offer, _ in decode_offers(message))
         elif isinstance(message, PeerHello | Addresses):
             addresses.add(getattr(message, "addresses", message).public)
         return message

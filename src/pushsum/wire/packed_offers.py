@@ -1,4 +1,4 @@
-"""The rows of an `OfferList`. An owner decodes one for each trainer in every round, and JSON would take 5 times as long.
+"""The rows of an `OfferList`. An owner decodes one for each trainer in every round, which is too many for JSON.
 
 A row is `_HEAD`, followed by the six byte strings whose sizes it has. See docs/wire-format.md#offers.
 """
@@ -166,4 +166,4 @@ def _decode_row(data: bytes, offset: int, groups: tuple[OfferGroup, ...], offers
         # This is slower, and names the field.
         _check_offer(offer, group.stripe_index + 1)
     offers.append((offer, hop_count))
-    return start
+    return int(start)
