@@ -11,7 +11,17 @@ from pushsum.wire.messages.collections import Capability, UploadKind
 from pushsum.wire.messages.offers import Offerer, OfferList
 from pushsum.wire.packed_offers import decode_offers, encode_offers
 from tests.protocol.faults import record_messages
-from tests.protocol.support import FixedWorkload, create_swarm, find_non_owner, get_node, list_owners, send_message
+from tests.protocol.support import (
+    FixedWorkload,
+    create_swarm,
+    find_name,
+    find_non_owner,
+    get_node,
+    list_owners,
+    send_message,
+    submit_update,
+    wait_until,
+)
 
 OFFER_COUNT = 1000
 
@@ -47,3 +57,21 @@ def test_a_busy_owner_advances_once_for_many_lists(monkeypatch):
     stream_offers(swarm, forwarder, owner)
     assert len(times) < OFFER_COUNT / 5
     assert np.diff([each for each in times if each < times[0] + 5]).max() < 0.015 * swarm.period_s
+
+
+def test_an_offer_of_an_update_passes_a_forwarder_that_has_suspended():
+    names = [f"p{index}" for index in range(16)]
+    swarm = create_swarm(names, workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1)
+    swarm.run_rounds(10)
+    [owner] = list_owners(swarm)
+    trackers = {name: get_node(swarm, name).engine._stripes[0].tracker for name in names}
+    next_hops = {name: find_name(swarm, each.route.next_hop_id) for name, each in trackers.items()}
+    author, forwarder = next(each for each in next_hops.items() if each[1] != owner)
+    route = trackers[author].route
+    swarm.devices[forwarder].hand_over(3 * swarm.period_s, is_permanent=False)
+    wait_until(swarm, lambda: swarm.devices[forwarder].node is None)
+    swarm.run_rounds(0.02)
+    sent = record_messages(swarm)
+    submit_update(swarm, author, 1.0)
+    wait_until(swarm, lambda: any(each[1:3] == (owner, "offer") for each in sent))
+    assert trackers[author].route is route

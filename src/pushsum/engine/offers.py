@@ -28,7 +28,7 @@ class OfferRouter:
         self._context = context
         self._stripes = stripes
         self._metrics = metrics
-        # By the peer id of the next hop.
+        # By stripe index.
         self._queued: dict[int, list[RoutedOffer]] = {}
         # Whether `_queued` has an offer of this peer or a full list, which do not wait for `_send_bucket`.
         self._is_urgent = False
@@ -58,35 +58,37 @@ class OfferRouter:
         return not (is_owner and self._try_take_token(self._advance_bucket))
 
     def route_offer(self, offer: EntryOffer, hop_count: int) -> None:
-        """Take or queue `offer`. One that has no route is dropped, and its author repeats it at the next heartbeat."""
+        """Take or queue `offer`. One that has no route is dropped, and its author repeats it."""
         stripe = self._stripes[offer.stripe_index]
         if (term := stripe.ownership.term) is not None and offer.metrics is not None:
             self._metrics.handle_offer(offer, offer.metrics)
         elif term is not None:
             stripe.ownership.handle_offer(term, offer)
-        elif (route := stripe.tracker.route) is not None and hop_count < MAX_OFFER_HOP_COUNT:
-            queued = self._queued.setdefault(self._choose_next_hop(offer, route), [])
+        elif stripe.tracker.route is not None and hop_count < MAX_OFFER_HOP_COUNT:
+            queued = self._queued.setdefault(offer.stripe_index, [])
             queued.append((offer, hop_count))
             self._is_urgent |= not hop_count or len(queued) >= MAX_OFFER_COUNT
-
-    def _choose_next_hop(self, offer: EntryOffer, route: OwnerRoute) -> int:
-        """An announcement must reach the owner before its next block, so it bypasses a forwarder that has stopped."""
-        connections = self._context.connections
-        is_announcement = offer.announcement is not None and not offer.manifest
-        is_forwarded = route.next_hop_id != route.heartbeat.owner.peer_id
-        if not (is_announcement and is_forwarded) or connections.get_by_peer_id(route.next_hop_id) is not None:
-            return route.next_hop_id
-        peer_ids = [each.contact.peer_id for each in connections if each.can_mix]
-        return self._context.rng.choice(peer_ids) if peer_ids else route.next_hop_id
 
     def send_offers(self) -> None:
         if not (self._queued and (self._is_urgent or self._try_take_token(self._send_bucket))):
             return
-        connections, queued, self._queued, self._is_urgent = self._context.connections, self._queued, {}, False
-        for peer_id, offers in queued.items():
-            if (connection := connections.get_by_peer_id(peer_id)) is not None:
-                for message in encode_offers(offers):
-                    connections.send(connection, message)
+        queued, self._queued, self._is_urgent = self._queued, {}, False
+        by_connection: dict[Connection, list[RoutedOffer]] = {}
+        for stripe_index, offers in queued.items():
+            if (route := self._stripes[stripe_index].tracker.route) and (connection := self._choose_next_hop(route)):
+                by_connection.setdefault(connection, []).extend(offers)
+        for connection, offers in by_connection.items():
+            for message in encode_offers(offers):
+                self._context.connections.send(connection, message)
+
+    def _choose_next_hop(self, route: OwnerRoute) -> Connection | None:
+        """Until the next heartbeat, offers bypass a forwarder that has stopped through any other peer."""
+        connections = self._context.connections
+        connection = connections.get_by_peer_id(route.next_hop_id)
+        if connection is not None or route.next_hop_id == route.heartbeat.owner.peer_id:
+            return connection
+        others = [each for each in connections if each.can_mix]
+        return self._context.rng.choice(others) if others else None
 
     def _try_take_token(self, bucket: TokenBucket) -> bool:
         """Take a token and return True, or schedule the timer for the next one."""
