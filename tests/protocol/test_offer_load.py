@@ -19,7 +19,6 @@ from tests.protocol.support import (
     get_node,
     list_owners,
     send_message,
-    submit_update,
     wait_until,
 )
 
@@ -72,6 +71,6 @@ def test_an_offer_of_an_update_passes_a_forwarder_that_has_suspended():
     wait_until(swarm, lambda: swarm.devices[forwarder].node is None)
     swarm.run_rounds(0.02)
     sent = record_messages(swarm)
-    submit_update(swarm, author, 1.0)
+    swarm.submit_update(author, {"w": np.ones(8)})
     wait_until(swarm, lambda: any(each[1:3] == (owner, "offer") for each in sent))
     assert trackers[author].route is route
