@@ -1,6 +1,6 @@
 """Draws the batches, aggregators and holders of one collection from the peers that have just made offers."""
 
-import math
+import itertools
 import random
 from collections.abc import Sequence
 from typing import TypeVar
@@ -11,7 +11,8 @@ from pushsum.wire.messages.offers import EntryOffer
 from pushsum.wire.messages.trees import BatchPlan
 
 T = TypeVar("T")
-FAN_IN = 8
+# A peer that adds this many sums has one of them itself, and receives the others over one link.
+FAN_IN = 4
 # A batch has this many members above `min_aggregation_count`, so that a member that fails exposes nobody.
 SPARE_MEMBER_COUNT = 2
 # Push-sum among 2, 4 and 8 holders sends 2, 8 and 24 stripes. From these batch counts, that is under 5% of all bytes.
@@ -55,8 +56,7 @@ def plan_batches(
     for group in filter(None, groups):
         min_capability = max(Capability.BUDGETED, *(each.capability for each in group))
         capable = [each.author for each in group if each.capability >= min_capability] or [rng.choice(outsiders)]
-        aggregator, parent = (capable[(rotation + offset) % len(capable)] for offset in (0, len(capable) // 2))
-        batches.append(BatchPlan(aggregator, parent, tuple(each.author for each in group)))
+        batches.append(BatchPlan(capable[rotation % len(capable)], tuple(each.author for each in group)))
     return batches
 
 
@@ -64,8 +64,17 @@ def count_holders(batch_count: int) -> int:
     return 1 << sum(batch_count >= each for each in _MIN_BATCH_COUNTS)
 
 
-def plan_children(batches: Sequence[BatchPlan], rng: random.Random) -> list[tuple[Contact, tuple[BatchPlan, ...]]]:
-    """Return at most FAN_IN peers, each with the batches that it is to sum."""
-    count = len(batches) if len(batches) <= FAN_IN else min(FAN_IN, math.ceil(len(batches) / FAN_IN))
-    groups = split_evenly(batches, count)
-    return [(group[0].aggregator if len(group) == 1 else rng.choice(group).parent, group) for group in groups]
+def plan_children(
+    batches: Sequence[BatchPlan], own_peer_id: int, rng: random.Random
+) -> list[tuple[Contact, tuple[BatchPlan, ...]]]:
+    """Return at most FAN_IN peers, each with the batches that it is to sum.
+
+    Each is the aggregator of one of those, and this peer where possible. A tree of n batches then sends n - 1 sums.
+    """
+    level_count = next(each for each in itertools.count(1) if FAN_IN**each >= len(batches))
+    child_count = next(each for each in itertools.count(1) if each**level_count >= len(batches))
+    children = []
+    for group in split_evenly(batches, child_count):
+        own_batches = [each for each in group if each.aggregator.peer_id == own_peer_id]
+        children.append((rng.choice(own_batches or group).aggregator, group))
+    return children

@@ -81,7 +81,7 @@ class SubtreeTask:
     def __init__(self, context: Context, collection: Collection, batches: Sequence[BatchPlan]) -> None:
         self._context = context
         self._bounds = context.get_bounds(collection)
-        children = plan_children(batches, context.rng)
+        children = plan_children(batches, context.contact.peer_id, context.rng)
         self._calls = [
             start_collection_call(context, collection, contact, SumRequest(collection, group))
             for contact, group in children
@@ -206,10 +206,7 @@ class Tasks:
         def resolve(contact: Contact) -> Contact:
             return context.resolve_contact(contact, request.sender.peer_id)
 
-        batches = tuple(
-            BatchPlan(resolve(each.aggregator), resolve(each.parent), tuple(map(resolve, each.members)))
-            for each in body.batches
-        )
+        batches = tuple(BatchPlan(resolve(each.aggregator), tuple(map(resolve, each.members))) for each in body.batches)
         bounds = context.get_bounds(body.collection)
         if isinstance(body, HolderRequest):
             self.start_holder(replace(body, batches=batches, holders=tuple(map(resolve, body.holders))))

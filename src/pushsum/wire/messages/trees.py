@@ -15,8 +15,6 @@ MAX_HOLDER_COUNT = 8
 @dataclass(frozen=True, slots=True)
 class BatchPlan:
     aggregator: Contact
-    # The peer that adds the sums of a subtree, if this batch is drawn to provide one.
-    parent: Contact
     members: tuple[Contact, ...]
 
 
