@@ -382,3 +382,26 @@ def test_rows_do_not_overshoot_while_trainers_take_turns_in_short_jobs(step_rows
             peak = max(peak, node.engine.get_estimate()[TABLE].reshape(-1, 64).mean(axis=1).max())
         node.engine.steps._activity.until = 0
     assert 0.9 < peak < 1.5
+
+
+@pytest.mark.parametrize(("correlation", "max_excess_bits"), [(0.0, 0.01), (0.6, 0.9)])
+def test_correlated_steps_need_a_refinement_only_before_their_first_block(monkeypatch, correlation, max_excess_bits):
+    training, moduli, plan_format = Training(step_rows="all"), [], batch.plan_format
+
+    def record_moduli(extents, bounds, common_rms):
+        formats = plan_format(extents, bounds, common_rms), plan_format(extents, bounds)
+        moduli.append([each[2] << (each[3] & 127) for each in formats])
+        return formats[0]
+
+    def train_round():
+        common = training.rng.normal(size=SCHEMA.size) * correlation**0.5
+        for node in training.nodes:
+            delta = common + training.rng.normal(size=SCHEMA.size) * (1 - correlation) ** 0.5
+            training.save_step(node, delta.astype(np.float32))
+        training.wait_until_published()
+        return sum(node.counters["batches_refined"] for node in training.nodes)
+
+    monkeypatch.setattr(batch, "plan_format", record_moduli)
+    refined_counts = [train_round() for _ in range(3)]
+    assert refined_counts == [2 * bool(correlation)] * 3
+    assert max(np.log2(chosen / plain) for chosen, plain in moduli) < max_excess_bits

@@ -45,7 +45,7 @@ from pushsum.accounts.value_grid import ValueGrid, round_values
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.constraints import Range
 from pushsum.base.weights import to_float
-from pushsum.compression.projection import Projection, Projector
+from pushsum.compression.projection import CommonRms, Projection, Projector
 from pushsum.compression.rows import update_statistics
 from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import iterate_chunks, round_to_float32
@@ -118,6 +118,8 @@ class BranchHeader:
     author_divisors: AuthorDivisors = field(default_factory=AuthorDivisors)
     cohorts: Cohorts = ()
     authors: RecentAuthors = field(default_factory=RecentAuthors)
+    # That of the last block whose projection had one.
+    common_rms: CommonRms = ()
 
     @property
     def step_count(self) -> int:
@@ -254,6 +256,8 @@ class Progress:
             )
         manifest = _add_steps(parent.header.manifest, block.manifest)
         header = BranchHeader(head, totals, manifest, divisor, statistics, origin, parent.header.discarded)
+        common_rms = block.projection.common_rms if block.projection else ()
+        header = replace(header, common_rms=common_rms or parent.header.common_rms)
         digest, divisors = block.projection.compute_digest() if block.projection else 0, parent.header.author_divisors
         divisors = divisors.add_block(parent.header.manifest, block.manifest, manifest, divisor, digest)
         cohorts, authors = parent.header.cohorts, parent.header.authors

@@ -18,6 +18,7 @@ from dataclasses import replace
 from pushsum.accounts.sums import Sum, SumHeader, decode_mass
 from pushsum.aggregation.stragglers import StragglerWatch, needs_persistent_calls, start_collection_call
 from pushsum.base.contacts import Contact
+from pushsum.base.weights import to_float
 from pushsum.codec.masked_sums import REFINEMENT_PRIMES, MaskedSum, plan_format
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
@@ -174,8 +175,13 @@ class BatchTask:
 
     def _plan_masks(self, ring: Sequence[tuple[Contact, MemberReply]]) -> bytes | None:
         """Return the format for `ring`, or None if there is none or an extent is malformed."""
+        projection, weight = (
+            self._collection.kind.projection,
+            to_float(sum(each.header.weight_units for _, each in ring)),
+        )
+        common_rms = projection.predict_common_rms(weight) if projection else ()
         try:
-            return plan_format([reply.extent for _, reply in ring], self._bounds)
+            return plan_format([reply.extent for _, reply in ring], self._bounds, common_rms)
         except ProtocolError:
             self._context.counters["shares_refused"] += 1
             return None

@@ -47,6 +47,8 @@ REFINEMENT_PRIMES = (3, 67)
 MAX_PEAK_RATIO = 14
 # Half of a checked modulus, in standard deviations of the sum. About one stripe of 625,000 normal values in 5 wraps.
 _RANGE_SIGMAS = 4.9
+# The RMS of a sum over that of its correlated part, where that part is what makes it wrap.
+_CORRELATED_RATIO = 1.25
 _MIN_CHECKED_SIZE = 256
 # An error is a multiple of the modulus, so each factor of 2 in that takes one of the checksum's 64 bits.
 _MAX_CHECKED_MODULUS = 2**24
@@ -119,9 +121,10 @@ def build_spread_extent(exponents: Array, spreads: Array) -> bytes:
     return _pack_extent(exponents, _find_spread_levels(spreads))
 
 
-def plan_format(extents: Sequence[bytes], bounds: Bounds) -> bytes | None:
+def plan_format(extents: Sequence[bytes], bounds: Bounds, common_rms: Sequence[float] = ()) -> bytes | None:
     """Return a format with each segment's finest grid in `extents`, and a modulus for the sum.
 
+    `common_rms` has, for the first segments, the expected RMS of the sum of the members' correlated parts.
     A segment whose modulus would exceed 2 ** 63 gets a coarser grid, to which the members round. Return None if a sum
     could exceed MAX_MAGNITUDE. Raise ProtocolError if an extent is malformed.
     """
@@ -133,7 +136,11 @@ def plan_format(extents: Sequence[bytes], bounds: Bounds) -> bytes | None:
         limits: tuple[list[int], list[int]] = [], []
         for exponent, limit, is_spread in terms:
             limits[is_spread].append(limit << (exponent - finest_exponent))
-        significand, shift, is_checked = _choose_modulus(sum(limits[0]), limits[1], bounds[index + 1] - bounds[index])
+        common_steps = (
+            common_rms[index] * 2.0 ** -max(finest_exponent, -MAX_EXPONENT) if index < len(common_rms) else 0.0
+        )
+        value_count = bounds[index + 1] - bounds[index]
+        significand, shift, is_checked = _choose_modulus(sum(limits[0]), limits[1], common_steps, value_count)
         excess_bit_count = max(0, ((significand << shift) - 1).bit_length() - _MAX_MODULUS_BITS)
         if excess_bit_count:
             # The spare bit holds the members' rounding.
@@ -294,11 +301,13 @@ def _pack_extent(exponents: Array, levels: Array) -> bytes:
     return b"".join(map(_EXTENT_ROW.pack, exponents.tolist(), levels.tolist()))
 
 
-def _choose_modulus(bound: int, spreads: Sequence[int], value_count: int) -> tuple[int, int, bool]:
+def _choose_modulus(bound: int, spreads: Sequence[int], common_steps: float, value_count: int) -> tuple[int, int, bool]:
     """Return the significand and shift of a segment's modulus, and whether the sum can wrap."""
     limit = bound + MAX_PEAK_RATIO * sum(spreads) // _SPREAD_UNITS_PER_STEP
     if is_checked := bool(spreads) and limit < _MAX_CHECKED_MODULUS // 2:
-        limit = bound + math.ceil(_RANGE_SIGMAS * math.hypot(*spreads) / _SPREAD_UNITS_PER_STEP)
+        correlated_spread = min(_CORRELATED_RATIO * common_steps * _SPREAD_UNITS_PER_STEP, sum(spreads))
+        spread = max(math.hypot(*spreads), correlated_spread)
+        limit = bound + math.ceil(_RANGE_SIGMAS * spread / _SPREAD_UNITS_PER_STEP)
     # The modulus is the smallest number above 2 * limit that has the chosen precision.
     shift = max(0, (2 * limit).bit_length() - _choose_precision_bits(value_count))
     significand = (2 * limit >> shift) + 1

@@ -31,6 +31,7 @@ from pushsum.tensors.stripes import Stripe
 MIN_GRID_STEP, MAX_GRID_STEP = 1e-100, 1e70
 # `invert_rotation` is bit-exact up to this magnitude.
 MAX_INTEGER = 2.0**40
+CommonRms = tuple[Annotated[float, Range(0, MAX_GRID_STEP)], ...]
 
 
 @dataclass(frozen=True, slots=True)
@@ -41,6 +42,9 @@ class Projection:
     grid_steps: tuple[Annotated[float, Range(0, MAX_GRID_STEP)], ...]
     # With row counts, the divisor that the owner expects for the block.
     divisor: Annotated[float, Range(0, MAX_GRID_STEP)] = 0.0
+    # Empty, or for each segment the RMS of the part that all steps have in common, for a step weight of 1.
+    # A block has that of its own steps, and a collection that of the last block.
+    common_rms: CommonRms = ()
 
     @classmethod
     def from_rows(cls, is_selected: Array, grid_steps: Float64Array) -> "Projection":
@@ -49,6 +53,11 @@ class Projection:
     def compute_digest(self) -> int:
         """Return a 48-bit digest of `rows` and `divisor`, which a block keeps. It is 0 without row counts."""
         return xxhash.xxh3_64_intdigest(struct.pack("<d", self.divisor) + self.rows) >> 16 | 1 if self.divisor else 0
+
+    def predict_common_rms(self, step_weight: float) -> tuple[float, ...]:
+        """Return for each segment the RMS, in grid steps, of the common part of steps with that total weight."""
+        pairs = zip(self.common_rms, self.grid_steps, strict=False)
+        return tuple(rms * step_weight / step if step >= MIN_GRID_STEP else 0.0 for rms, step in pairs)
 
 
 class Projector:

@@ -8,7 +8,9 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.sums import Sum
 from pushsum.base.arrays import Array, Float64Array
+from pushsum.base.weights import to_float
 from pushsum.codec.exact import round_to_fixed_point, round_to_grid
 from pushsum.codec.fixed_point import FixedPoint, Segments
 from pushsum.codec.masked_sums import MAX_PEAK_RATIO, build_spread_extent, measure_extent
@@ -36,9 +38,11 @@ _MAX_UPLOAD_INTEGER = 2.0**22
 # Up to this RMS in grid steps, the error of a float32 rotation is about the dither's resolution. It cannot overflow.
 _MAX_FLOAT32_SIGNAL, _MIN_FLOAT32_STEP = 2.0**6, 2.0**-100
 # By whether most rows are unsent. Steps are correlated, and the rows of frequent words have more energy than others,
-# so a sum can be this much wider than that of random steps. A wider one needs a refinement.
+# so a sum can be this much wider than that of random steps. A wider one wraps, unless `common_rms` has predicted it.
 _SPREAD_RATIOS = {False: 1.4, True: 1.6}
 _ROUNDING_VARIANCE = 1 / 6
+# With fewer authors, the error of their levels would look like correlation.
+_MIN_MEASURED_AUTHOR_COUNT = 4
 # A sparse upload has at least about this part of the RMS of the remainder. It matters once the steps shrink.
 _SENT_REMAINDER_RATIO = 0.25
 
@@ -89,7 +93,9 @@ def plan_projection(
     upload_rms = _predict_rms(rms, _compute_row_fractions(layout, is_selected))
     grid_steps = _UPLOAD_STEP_RATIO * _choose_grid_factor(state) * upload_rms * layout.is_compressible
     if divisor is None:
-        return Projection.from_rows(is_selected, grid_steps)
+        branch = state.progress[stripe_index].merged
+        common_rms = branch.header.common_rms if branch else ()
+        return replace(Projection.from_rows(is_selected, grid_steps), common_rms=common_rms)
     grid_steps = np.append(grid_steps, min(max(max_step_weight, MIN_GRID_STEP), MAX_GRID_STEP))
     return replace(Projection.from_rows(is_selected, grid_steps), divisor=min(divisor, MAX_GRID_STEP))
 
@@ -133,12 +139,24 @@ def project_upload(
 
 
 def round_block(
-    state: ReplicaState, stripe_index: int, projection: Projection, total: Float64Array, rng: random.Random
+    state: ReplicaState, stripe_index: int, projection: Projection, total: Sum, rng: random.Random
 ) -> tuple[Projector, Float64Array]:
     """Return the projector and the values of the block for `total`, a sum of uploads under `projection`."""
     stripe, step_ratio = state.stripes[stripe_index], _BLOCK_STEP_RATIO * _choose_grid_factor(state)
-    projection, values = get_projector(state.schema, stripe, projection).coarsen_sum(total, step_ratio, rng)
+    projector = get_projector(state.schema, stripe, projection)
+    projection, values = projector.coarsen_sum(total.mass, step_ratio, rng)
+    projection = replace(projection, common_rms=_measure_common_rms(state, projector, total))
     return get_projector(state.schema, stripe, projection), values
+
+
+def _measure_common_rms(state: ReplicaState, projector: Projector, total: Sum) -> tuple[float, ...]:
+    """Return `Projection.common_rms` from the variance of `total` above that of a sum of independent uploads."""
+    if projector.has_row_counts or (count := len(total.manifest.list_author_ids())) < _MIN_MEASURED_AUTHOR_COUNT:
+        return ()
+    upload_variance = (_UPLOAD_STEP_RATIO * _choose_grid_factor(state)) ** -2 + _ROUNDING_VARIANCE
+    variances = compute_rms(total.mass, projector.mass_bounds) ** 2 - count * upload_variance
+    rms = np.sqrt(variances.clip(min=0)) * projector.grid_steps / to_float(total.header.weight_units)
+    return tuple(rms.clip(max=MAX_GRID_STEP).tolist())
 
 
 def _list_statistics(state: ReplicaState) -> list[bytes]:

@@ -228,7 +228,7 @@ class StepWriter(Collector):
         head, parents = BranchHead(chain_id, height + 1, writer_id), self._replica.progress.heads
         mass, values, bounds = total.mass, total.mass, context.state.stripes[self._stripe_index].bounds
         if projection is not None and len(mass):
-            projector, values = round_block(context.state, self._stripe_index, projection, mass, context.rng)
+            projector, values = round_block(context.state, self._stripe_index, projection, total, context.rng)
             projection, bounds, mass = projector.projection, projector.bounds, projector.expand_mass(values)
         grids = self._replica.choose_grids(mass, divisor) if projection is not None else ()
         block = StepBlock(
