@@ -227,7 +227,8 @@ class Collector:
         """Start the batches and the holders. Return this peer's task, and the holders."""
         context, rng = self._context, self._context.rng
         rotation = collection.stripe_index + context.clock.swarm_round
-        batches = plan_batches(offers, outsiders, context.settings.min_aggregation_count, rotation, rng)
+        min_count = context.settings.min_aggregation_count
+        batches = plan_batches(offers, outsiders, min_count, rotation, rng, len(context.state.stripes))
         if len(batches) == 1:
             # The owner learns the sum in any case.
             batches = [replace(batches[0], aggregator=context.contact)]

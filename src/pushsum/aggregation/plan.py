@@ -1,8 +1,11 @@
 """Draws the batches, aggregators and holders of one collection from the peers that have just made offers."""
 
+import bisect
 import itertools
 import random
+from collections import defaultdict
 from collections.abc import Sequence
+from operator import itemgetter
 from typing import TypeVar
 
 from pushsum.base.contacts import Contact
@@ -17,6 +20,8 @@ FAN_IN = 4
 SPARE_MEMBER_COUNT = 2
 # Push-sum among 2, 4 and 8 holders sends 2, 8 and 24 stripes. From these batch counts, that is under 5% of all bytes.
 _MIN_BATCH_COUNTS = (2, 16, 48)
+# With fewer batches, all stripes usually have the same ones, and some stripe would lack assigned aggregators.
+_MIN_ASSIGNED_BATCH_COUNT = 16
 
 
 def split_evenly(items: Sequence[T], count: int) -> list[tuple[T, ...]]:
@@ -37,12 +42,18 @@ def separate_slow_offers(offers: Sequence[EntryOffer], min_count: int) -> tuple[
 
 
 def plan_batches(
-    offers: Sequence[EntryOffer], outsiders: Sequence[Contact], min_count: int, rotation: int, rng: random.Random
+    offers: Sequence[EntryOffer],
+    outsiders: Sequence[Contact],
+    min_count: int,
+    rotation: int,
+    rng: random.Random,
+    stripe_count: int = 1,
 ) -> list[BatchPlan]:
     """Cut `offers` into batches that each have `min_count` updates, if there are that many.
 
     A batch's aggregator is its reachable member with the index `rotation`, so that each stripe has another. One with
     a budget is the last choice. If there is none, the aggregator is one of `outsiders`.
+    See `_assign_aggregators` for large collections.
     """
     ordered = sorted(offers, key=lambda each: each.position)
     updates, others = [each for each in ordered if each.has_update], [each for each in ordered if not each.has_update]
@@ -52,12 +63,50 @@ def plan_batches(
         groups[0] += tuple(others)
     else:
         groups = [group for part in (updates, others) for group in split_evenly(part, max(1, len(part) // batch_size))]
-    batches = []
-    for group in filter(None, groups):
-        min_capability = max(Capability.BUDGETED, *(each.capability for each in group))
-        capable = [each.author for each in group if each.capability >= min_capability] or [rng.choice(outsiders)]
-        batches.append(BatchPlan(capable[rotation % len(capable)], tuple(each.author for each in group)))
-    return batches
+    members = [list(group) for group in groups if group]
+    capable = [_list_capable(group) for group in members]
+    if stripe_count > 1 and len(members) >= _MIN_ASSIGNED_BATCH_COUNT:
+        _assign_aggregators(members, capable, stripe_count)
+    return [
+        BatchPlan(
+            candidates[rotation % len(candidates)].author if candidates else rng.choice(outsiders),
+            tuple(each.author for each in group),
+        )
+        for group, candidates in zip(members, capable, strict=True)
+    ]
+
+
+def _list_capable(group: Sequence[EntryOffer]) -> list[EntryOffer]:
+    min_capability = max(Capability.BUDGETED, *(each.capability for each in group))
+    return [each for each in group if each.capability >= min_capability]
+
+
+def _assign_aggregators(members: list[list[EntryOffer]], capable: list[list[EntryOffer]], stripe_count: int) -> None:
+    """Reduce each batch's `capable` members to one whose position, modulo `stripe_count`, is the stripe's index.
+
+    The stripes of a large swarm have different offers and batches, so an index would select some peers in several
+    stripes, and every block would wait for their links. A batch without such a member swaps one with the nearest batch.
+    """
+    # By capability and `has_update`, the index of each further such member's batch, and that member.
+    spares: defaultdict[tuple[Capability, bool], list[tuple[int, EntryOffer]]] = defaultdict(list)
+    lacking_indexes = []
+    for index, candidates in enumerate(capable):
+        if assigned := [each for each in candidates if each.position % stripe_count == each.stripe_index]:
+            capable[index] = assigned[:1]
+            for each in assigned[1:]:
+                spares[each.capability, each.has_update].append((index, each))
+        elif candidates:
+            lacking_indexes.append(index)
+    for index in lacking_indexes:
+        replaced = capable[index][0]
+        if not (matching := spares[replaced.capability, replaced.has_update]):
+            continue
+        after = bisect.bisect(matching, index, key=itemgetter(0))
+        _, nearest = min((abs(matching[each][0] - index), each) for each in (after - 1, after % len(matching)))
+        other_index, spare = matching.pop(nearest)
+        members[index] = [spare if each is replaced else each for each in members[index]]
+        members[other_index] = [replaced if each is spare else each for each in members[other_index]]
+        capable[index] = [spare]
 
 
 def count_holders(batch_count: int) -> int:

@@ -21,7 +21,12 @@ _RULES: tuple[tuple[tuple[ModuleType, str, tuple[object, ...]], ...], ...] = (
     ((ownership, "_MIN_SPREAD_MEMBER_COUNT", (4, 8)),),
     ((collector, "_LARGE_MEMBER_COUNT", (4,)),),
     ((plan, "_MIN_BATCH_COUNTS", ((2, 4, 8),)), (plan, "SPARE_MEMBER_COUNT", (0, 2))),
-    ((plan, "FAN_IN", (2,)), (plan, "_MIN_BATCH_COUNTS", ((4, 16, 48),)), (plan, "SPARE_MEMBER_COUNT", (0,))),
+    (
+        (plan, "FAN_IN", (2,)),
+        (plan, "_MIN_ASSIGNED_BATCH_COUNT", (2,)),
+        (plan, "_MIN_BATCH_COUNTS", ((4, 16, 48),)),
+        (plan, "SPARE_MEMBER_COUNT", (0,)),
+    ),
     ((block_rounding, "MIN_JOIN_COUNT", (2,)),),
     ((manifest, "_MAX_LOOP_SIZE_BYTES", (0, 48)), (manifest, "_MIN_SHARED_SIZE_BYTES", (48,))),
     ((recent_blocks, "_MAX_BLOCK_COUNT", (1, 3)),),
