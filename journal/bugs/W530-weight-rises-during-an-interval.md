@@ -1,4 +1,4 @@
-# W530: a weight that rises during an overlapping interval counts whole (open)
+# W530: a weight that rises during an overlapping interval counts whole
 
 **Found by.** An independent tester (a language model), on real processes, while it checked [W440](W440-heavier-next-step.md). 0.5 has it too, and needs no overlap for it.
 
@@ -8,6 +8,9 @@ Five trainers that assigned a random weight just before each `step()` reached 1.
 **Cause.** The assignment is an announcement, and `Activity.find_bases` chooses among a step's announcements by the round of its base.
 If the interval began with an unpublished step, the trainer adds `blocked_round_count` to that round, so that the wait does not make its progress stale. The peer then takes the assignment for the start of the step.
 
-**Not tried.** The trainer could pass the real round of its base beside the one that limits staleness.
+**Fix.** The trainer passes the real round of its base. It falls back to the later round only if the real one is over K rounds old, when the announcement has lapsed anyway.
+The peer also keeps the round of an announcement that repeats the previous base, since an assignment after a block of that round was taken for the start too.
 
-**Test.** The overlapping case in `tests/training/test_rising_weight.py` is expected to fail.
+**Rejected.** A peer that takes every change of weight for a part of the same step would give an old base to a caller that really starts again.
+
+**Test.** `tests/training/test_rising_weight.py`.

@@ -2,13 +2,10 @@
 
 import pytest
 
-from tests.protocol.faults import expect_failure
 from tests.training.simulated_peer import Phone, create_swarm
 
-_KNOWN_BUG = expect_failure("W530: the assignment is taken for the start of the interval")
 
-
-@pytest.mark.parametrize("has_unpublished_step", [False, pytest.param(True, marks=_KNOWN_BUG)])
+@pytest.mark.parametrize("has_unpublished_step", [False, True])
 def test_a_weight_that_rises_during_an_interval_keeps_the_mean_of_its_base(monkeypatch, has_unpublished_step):
     swarm = create_swarm("abc")
     first, second = Phone(monkeypatch, swarm, "a"), Phone(monkeypatch, swarm, "b")

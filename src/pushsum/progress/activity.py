@@ -72,11 +72,12 @@ class Activity:
             self.step_started_at, self.step_duration_s, self.starts = clock.now, None, []
         self.step_weight, self.is_explicit = step_weight, True
         self.until = clock.now + clock.staleness_limit_s if step_weight else -math.inf
-        if self.starts and self.starts[-1].step_counts == step_counts:
-            self.starts[-1] = replace(self.starts[-1], weight=step_weight)
-        else:
-            round_index = clock.to_round_index(clock.mixed_at or 0.0)
-            self.starts = [*self.starts[: _MAX_START_COUNT - 1], _Start(round_index, step_counts, step_weight)]
+        self.starts = [
+            replace(each, weight=step_weight) if each.step_counts == step_counts else each for each in self.starts
+        ]
+        start = _Start(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight)
+        if start not in self.starts:
+            self.starts = [*self.starts[: _MAX_START_COUNT - 1], start]
         if not step_weight:
             self.starts = []
 

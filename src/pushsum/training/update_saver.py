@@ -40,7 +40,8 @@ class _Step:
     delta: Tensors
     checkpoint: bytes
     generation: int
-    base: Estimate | None
+    # The round of the estimate from which it was trained, and the later one from which its age counts.
+    base_round_indexes: tuple[int, int] | None
     weight: float | None
     # That of the deferred progress in the step, if any.
     deferral_id: str | None
@@ -255,6 +256,7 @@ class UpdateSaver:
         self._counters["stale_updates"] += 1
 
     def _set_base(self, round_index: int) -> None:
+        self._start_round_index = round_index
         self._base_round_offset = round_index - self._monitor.blocked_round_count
 
     def _get_base_round_index(self) -> int:
@@ -284,8 +286,8 @@ class UpdateSaver:
             progress = self._local_model.mark_progress_saved()
         if step := self._unsaved_step:
             progress = {name: values + step.delta[name] for name, values in progress.items()}
-            if step.base and self._deferral:
-                self._deferral = replace(self._deferral, base_round_index=step.base.round_index)
+            if step.base_round_indexes and self._deferral:
+                self._deferral = replace(self._deferral, base_round_index=step.base_round_indexes[1])
         has_progress = any(values.any() for values in progress.values())
         self._save_checkpoint(self._encode_checkpoint(progress if has_progress else None))
 
@@ -311,7 +313,7 @@ class UpdateSaver:
         if scale != 1:
             self._counters["scaled_updates"] += 1
         # With no other peer the estimate has not moved, so the base is never outdated.
-        base = None if self._monitor.is_alone else Estimate({}, self._get_base_round_index(), is_current=True)
+        base = None if self._monitor.is_alone else (self._start_round_index, self._get_base_round_index())
         with self._undo_invalid_progress():
             delta = self._local_model.compute_step(scale) | (exact_progress or {})
             deferral_id = self._deferral_id if self._deferral else None
@@ -378,20 +380,9 @@ class UpdateSaver:
 
     def _save_step(self, step: _Step) -> bool:
         """Return False if the peer refused `step` as stale. After other errors it is kept for a retry."""
-        submit_step = partial(
-            self._peer.submit_update,
-            step.delta,
-            update_id=step.update_id,
-            base=step.base,
-            as_step=True,
-            compress=self._settings.compress_steps,
-            checkpoint=step.checkpoint,
-            step_weight=step.weight,
-            generation=step.generation,
-        )
         try:
             with _convert_state_error():
-                receipt = self._session.run_write(submit_step, partial(self._check_deferral, step))
+                receipt = self._session.run_write(partial(self._send_step, step), partial(self._check_deferral, step))
         except BudgetError:
             self._monitor.refresh_state()
             raise
@@ -408,6 +399,31 @@ class UpdateSaver:
         if self._on_update:
             self._on_update(step.delta, receipt)
         return True
+
+    def _send_step(self, step: _Step, *, session_number: int) -> Receipt:
+        """The base selects the step's announcement, so the later round replaces it only if it is stale."""
+
+        def submit_update(base_round_index: int | None) -> Receipt:
+            return self._peer.submit_update(
+                step.delta,
+                update_id=step.update_id,
+                base=None if base_round_index is None else Estimate({}, base_round_index, is_current=True),
+                as_step=True,
+                compress=self._settings.compress_steps,
+                checkpoint=step.checkpoint,
+                step_weight=step.weight,
+                generation=step.generation,
+                session_number=session_number,
+            )
+
+        if step.base_round_indexes is None:
+            return submit_update(None)
+        (start_index, later_index), monitor = step.base_round_indexes, self._monitor
+        min_index = monitor.estimate.round_index - monitor.status.staleness_limit_rounds
+        if min_index <= start_index < later_index:
+            with contextlib.suppress(StaleUpdateError):
+                return submit_update(start_index)
+        return submit_update(later_index)
 
     def _check_deferral(self, step: _Step) -> None:
         """Raise StaleUpdateError if another trainer has already submitted the deferred progress in `step`."""
