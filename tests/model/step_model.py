@@ -66,6 +66,7 @@ class Step:
     is_announced: bool = False
     weight: float = 0.0
     base: StepBase | None = None
+    last_base_step_count: int = 0
     manifest: Manifest = Manifest()  # noqa: RUF009
     # Whether it is heavier than announced, and its author had missed a block. The rules then limit only the total of
     # its block, so the model gives it a block of its own.
@@ -167,6 +168,7 @@ class StepModel:
         if (step := trainer.begun) is None:
             return
         [step.base] = trainer.activity.find_bases(trainer.context, trainer.weight, None)
+        step.last_base_step_count = trainer.activity.get_last_base(trainer.context, 0)
         if self.mutant is Mutant.BASE_IS_TAKEN_AT_SAVE:
             step.base = replace(step.base, step_count=trainer.state.progress[0].step_count)
         step.weight = limit_step_weight(trainer.state, [step.base], trainer.weight)

@@ -27,7 +27,7 @@ from typing import Annotated
 import numpy as np
 
 from pushsum.accounts.author_divisors import MAX_DIVISOR, MIN_DIVISOR, AuthorDivisors, merge_divisors
-from pushsum.accounts.cohorts import Cohort, Cohorts, unite_cohorts
+from pushsum.accounts.cohorts import Cohort, Cohorts, add_cohort, unite_cohorts
 from pushsum.accounts.increments import decode_increments, encode_increments
 from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.origins import (
@@ -262,7 +262,7 @@ class Progress:
         divisors = divisors.add_block(parent.header.manifest, block.manifest, manifest, divisor, digest)
         cohorts, authors = parent.header.cohorts, parent.header.authors
         if block.cohort is not None:
-            cohorts, authors = unite_cohorts((*cohorts, block.cohort)), authors.add_block(author_ids)
+            cohorts, authors = add_cohort(cohorts, block.cohort), authors.add_block(author_ids)
         header, values = replace(header, author_divisors=divisors, cohorts=cohorts, authors=authors), parent.values
         if len(mass):
             values = _add_mass(values, mass, block.divisor)

@@ -2,11 +2,12 @@
 
 Steps from one base may land in any number of blocks. The first of those has counted all of them, so a divisor of at
 least that block's cohort keeps their coefficients within their weighted mean, whoever has stopped since.
+A block whose steps all have older bases has spent nothing of that mean, and so does not limit them.
 See journal/divisor.md.
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from itertools import accumulate
 from typing import Annotated
 
@@ -33,7 +34,7 @@ class StepBase:
 class Cohort:
     """The trainers that were announced when a block was written, its own authors included."""
 
-    # That of the block's parent.
+    # The newest base that a step of the block can have.
     step_count: Height
     weight: CohortWeight
     # If the block's first steps were heavier than announced: by which factor, and their greatest weight.
@@ -50,18 +51,25 @@ class Cohort:
         return max(announced_weight, expected_weight * is_first)
 
 
-# By ascending `step_count`. Each also stands for the blocks since the one before it.
+# By ascending `step_count`. Each also stands for the bases since the one before it.
 Cohorts = Annotated[tuple[Cohort, ...], MaxLength(_MAX_COHORT_COUNT)]
 
 
 def find_first_cohort(cohorts: Cohorts, base_step_count: int) -> Cohort | None:
-    """Return the cohort of the first block with steps after that base, if there is one."""
+    """Return the cohort of the first block that may have a step from that base, if there is one."""
     return next((each for each in cohorts if each.step_count >= base_step_count), None)
 
 
 def find_peak_weight(cohorts: Cohorts, base_step_count: int) -> float:
-    """Return the greatest weight that has been in progress at a block after that base."""
+    """Return the greatest weight that has been in progress at a block with a step from that base or a later one."""
     return max((each.weight for each in cohorts if each.step_count >= base_step_count), default=0.0)
+
+
+def add_cohort(cohorts: Cohorts, cohort: Cohort) -> Cohorts:
+    """Return the history after another block. What an earlier block has reserved for its bases stays as it is."""
+    if first := find_first_cohort(cohorts, cohort.step_count):
+        cohort = replace(first, step_count=cohort.step_count, weight=cohort.weight)
+    return unite_cohorts((*cohorts, cohort))
 
 
 def unite_cohorts(cohorts: Iterable[Cohort]) -> Cohorts:

@@ -60,6 +60,8 @@ class StepEntry:
     base: StepBase | None = None
     # Whether `data` includes what was `StepLog.remainder`.
     has_remainder: bool = False
+    # The newest base that it can have. `base` is the oldest, if its author has announced several.
+    last_base_step_count: int = 0
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""

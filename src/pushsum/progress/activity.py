@@ -35,6 +35,12 @@ class _Start:
     step_counts: tuple[int, ...]
     weight: float
 
+    def change_weight(self, state: ReplicaState, weight: float) -> "_Start":
+        """Once a block may have a step from this base, it has reserved no more than the former weight."""
+        pairs = zip(state.progress, self.step_counts, strict=True)
+        is_reserved = any(find_first_cohort(progress.cohorts, step_count) for progress, step_count in pairs)
+        return replace(self, weight=min(self.weight, weight) if is_reserved else weight)
+
 
 @dataclass(slots=True)
 class Activity:
@@ -72,11 +78,9 @@ class Activity:
             self.step_started_at, self.step_duration_s, self.starts = clock.now, None, []
         self.step_weight, self.is_explicit = step_weight, True
         self.until = clock.now + clock.staleness_limit_s if step_weight else -math.inf
-        self.starts = [
-            replace(each, weight=step_weight) if each.step_counts == step_counts else each for each in self.starts
-        ]
+        self.starts = [each.change_weight(context.state, step_weight) for each in self.starts]
         start = _Start(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight)
-        if start not in self.starts:
+        if self.starts[-1:] != [start]:
             self.starts = [*self.starts[: _MAX_START_COUNT - 1], start]
         if not step_weight:
             self.starts = []
@@ -90,6 +94,12 @@ class Activity:
         ]
         start = max(earlier, key=lambda each: each.round_index, default=self.starts[0])
         return [StepBase(each, start.weight, is_untrained(context.state)) for each in start.step_counts]
+
+    def get_last_base(self, context: Context, stripe_index: int) -> int:
+        """Return the newest `StepBase.step_count` that a step which is saved now can have."""
+        if not self.starts or context.clock.now >= self.until:
+            return context.state.progress[stripe_index].step_count
+        return self.starts[-1].step_counts[stripe_index]
 
     def record_step(self, context: Context, step_weight: float) -> None:
         clock = context.clock
@@ -154,7 +164,8 @@ class Announcer:
             return None
         step_weight, renewal_rounds = to_float(header.weight_units), self._compute_renewal_rounds(bool(entries))
         base = self._combine_bases(entries, step_weight) if entries else None
-        last_count = max((each.base.step_count for each in entries if each.base), default=0)
+        step_count = context.state.progress[index].step_count
+        last_count = max((each.last_base_step_count if each.base else step_count for each in entries), default=0)
         is_first = is_untrained(context.state)
         announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_count)
         offer = offerer.create_offer(index, header.manifest, kind, has_update=True, step_weight=step_weight)

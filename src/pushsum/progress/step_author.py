@@ -151,6 +151,7 @@ class StepAuthor:
             rms=upload_rms,
             base=base,
             has_remainder=has_remainder,
+            last_base_step_count=self._activity.get_last_base(context, index),
         )
         context.save_record(StepSaved(index, entry))
         self._unsent_indexes = indexes

@@ -16,7 +16,7 @@ import numpy as np
 
 from pushsum.accounts.branches import Progress
 from pushsum.accounts.cohorts import MAX_COHORT_WEIGHT, Cohort, find_first_cohort, find_peak_weight
-from pushsum.accounts.manifest import Manifest
+from pushsum.accounts.manifest import Manifest, unite_manifests
 from pushsum.accounts.sums import SumHeader
 from pushsum.base.weights import MAX_JOINED_WEIGHT, to_float
 from pushsum.errors import ProtocolError
@@ -121,7 +121,8 @@ class TrainerTable:
         reserved_fraction = max(1 - sum(each.excess_weight for each in authors) / block_weight, 1 / MAX_COHORT_WEIGHT)
         min_divisor = find_peak_weight(progress.cohorts, base_step_count) / reserved_fraction
         min_divisor = max(min_divisor, weight + shared_weight)
-        cohort = replace(cohort, weight=min(weight + raised_weight, MAX_COHORT_WEIGHT))
+        newest_base = _find_newest_base(authors, header.manifest, progress.step_count)
+        cohort = replace(cohort, step_count=newest_base, weight=min(weight + raised_weight, MAX_COHORT_WEIGHT))
         return Participants(cohort, weight, min(min_divisor, MAX_COHORT_WEIGHT), author_ids | others.keys())
 
     def encode_pending(self, progress: Progress) -> bytes:
@@ -163,6 +164,14 @@ class TrainerTable:
                 trainer.max_base_step_count = progress.step_count
                 if not trainer.is_pending(progress):
                     del self._trainers[peer_id]
+
+
+def _find_newest_base(authors: list[Trainer], manifest: Manifest, step_count: int) -> int:
+    """Return the newest base of the steps in `manifest`, or `step_count` if one of them is in no offer of `authors`."""
+    offered, _ = unite_manifests(each.manifest.touched for each in authors)
+    if offered | manifest.touched != offered:
+        return step_count
+    return min(step_count, max(each.announcement.last_base_step_count for each in authors))
 
 
 def _weigh_later_steps(authors: list[Trainer], block_weight: float) -> tuple[float, float]:
