@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from tests.protocol.faults import expect_failure, get_value, wait_for_phase
+from tests.protocol.faults import get_value, wait_for_phase
 from tests.protocol.test_announcements import announce_steps, finish_jobs, save_steps, start_swarm
 
 
@@ -55,7 +55,37 @@ def test_a_step_is_announced_while_the_previous_one_waits_for_its_first_offer(ev
     assert get_value(swarm, "owner") == pytest.approx(1)
 
 
-@expect_failure("H481: a step counts with the lesser of its own weight and the announced one")
+def test_a_block_of_older_bases_does_not_limit_the_weight_of_a_step():
+    swarm = start_swarm()
+    announce_steps(swarm, "c")
+    finish_jobs(swarm, "d")
+    base_value = get_value(swarm, "owner")
+    announce_steps(swarm, "ab")
+    save_steps(swarm, "c", value=0.0)
+    announce_steps(swarm, "c", 0.0)
+    swarm.run_rounds(3)
+    save_steps(swarm, "a", weight=9.0)
+    save_steps(swarm, "b", value=0.0)
+    swarm.run_rounds(3)
+    assert get_value(swarm, "owner") - base_value == pytest.approx(0.9)
+
+
+def test_a_lowered_announcement_limits_its_step_although_a_block_of_older_bases_has_counted_more():
+    swarm = start_swarm()
+    announce_steps(swarm, "c")
+    finish_jobs(swarm, "d")
+    base_value = get_value(swarm, "owner")
+    announce_steps(swarm, "a")
+    announce_steps(swarm, "b", 9.0)
+    save_steps(swarm, "c", value=0.0)
+    announce_steps(swarm, "c", 0.0)
+    swarm.run_rounds(3)
+    announce_steps(swarm, "b")
+    finish_jobs(swarm, "a")
+    finish_jobs(swarm, "b", 9.0)
+    assert get_value(swarm, "owner") - base_value == pytest.approx(1)
+
+
 def test_steps_whose_weights_alternate_move_the_model_by_their_mean():
     swarm = start_swarm()
     for index in range(6):

@@ -105,6 +105,9 @@ class Activity:
         clock = context.clock
         duration_s = 0.0 if self.step_started_at is None else clock.now - self.step_started_at
         self.is_explicit = bool(self.starts) and clock.now < self.until
+        if self.is_explicit and not is_untrained(context.state):
+            # An application that announces less than it saves probably does so again.
+            step_weight = min(step_weight, self.step_weight)
         self.step_duration_s, self.starts = duration_s, []
         self.step_weight, self.step_started_at = step_weight, clock.now
         self.until = clock.now + min(clock.staleness_limit_s, _MIN_ACTIVE_ROUNDS * clock.period_s + 2 * duration_s)

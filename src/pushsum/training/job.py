@@ -12,7 +12,7 @@ import math
 import os
 import threading
 import time
-from collections import Counter
+from collections import Counter, deque
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from typing import Any, Generic, SupportsFloat
@@ -40,6 +40,8 @@ logger = logging.getLogger(__name__)
 _CLOSE_DURATION_S = 1.0
 # One round may train while the previous one is published. More would repeat it from an ever older base.
 _MAX_OPEN_STEP_COUNT = 2
+# A round is announced with this quantile of that many recent example counts; see journal/divisor.md.
+_ANNOUNCED_QUANTILE, _RECENT_ROUND_COUNT = 0.25, 8
 
 
 class JobEndReason(enum.StrEnum):
@@ -203,6 +205,8 @@ class _JobTrainer(TrainerCore[Any]):
     def start_job(self, functions: RoundFunctions, stop_event: _StopEvent) -> None:
         self._runner, self._stop_event = RoundRunner(functions, self._adapter, self._local_model), stop_event
         self._outcomes: Counter[RoundOutcome] = Counter()
+        # A new peer's weight may be a guess.
+        self._recent_counts = deque([self._weight] if self.step_count else [], _RECENT_ROUND_COUNT)
 
     def run_rounds(self, start_time: float, max_round_count: int | None, *, needs_timeout: bool) -> JobEndReason:
         """With `needs_timeout`, a job without a budget also ends if it is blocked."""
@@ -277,6 +281,11 @@ class _JobTrainer(TrainerCore[Any]):
         if self._is_training:
             super()._announce_weight()
 
+    def _predict_weight(self) -> float:
+        """Return a low count, since what the divisor reserves beyond a round's real count shortens all other steps."""
+        counts = sorted(self._recent_counts) or [self._weight]
+        return counts[int(_ANNOUNCED_QUANTILE * (len(counts) - 1))]
+
     def _prepare_round(self, *, needs_timeout: bool) -> bool:
         """Wait until a round could be saved, and load the estimate. Return False if the job ends first."""
         monitor, waiter, saver = self._monitor, self._waiter, self._saver
@@ -328,8 +337,8 @@ class _JobTrainer(TrainerCore[Any]):
         monitor, settings, is_accepted = self._monitor, self.settings, trained.outcome is RoundOutcome.ACCEPTED
         duration_s = self._waiter.read_clock() - self._interval_start_time
         if is_accepted:
-            # It is announced with the next round.
             self._weight = self._convert_weight(trained.example_count)
+            self._recent_counts.append(self._weight)
             self.step_count += 1
             with self._tolerate_unavailable_peer():
                 monitor.refresh_state()

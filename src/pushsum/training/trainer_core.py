@@ -341,7 +341,10 @@ class TrainerCore(abc.ABC, Generic[Model]):
             # The next step reports a peer that has stopped.
             with contextlib.suppress(PeerStateError, PeerUnavailableError):
                 self._is_announced = True
-                self._waiter.run_call(partial(self.peer.announce_step_weight, self._weight))
+                self._waiter.run_call(partial(self.peer.announce_step_weight, self._predict_weight()))
+
+    def _predict_weight(self) -> float:
+        return self._weight
 
     def _withdraw_announcement(self) -> None:
         """No further step follows. If the peer does not answer at once, the announcement expires."""
