@@ -37,7 +37,8 @@ def stop_with_late_steps(monkeypatch, **settings):
     train_rounds(swarm, 2)
     announce_steps(swarm, LATE_NAMES)
     announce_steps(swarm, ["night"], NIGHT_WEIGHT)
-    train_rounds(swarm, 1)
+    # Only the second round's steps share their base with the late ones.
+    train_rounds(swarm, 2)
     swarm.run_rounds(2)
     announce_steps(swarm, ["night"], 0.0)
     (ignored := ignore_step_offers(monkeypatch)).add(1)

@@ -88,10 +88,11 @@ def test_a_lowered_announcement_limits_its_step_although_a_block_of_older_bases_
 
 def test_steps_whose_weights_alternate_move_the_model_by_their_mean():
     swarm = start_swarm()
-    for index in range(6):
+    for index in range(8):
         for name, weight in zip("ab", (1.0, 9.0) if index % 2 else (9.0, 1.0), strict=True):
-            save_steps(swarm, name, weight=weight)
+            # The first two steps of a trainer share one base, so the second is limited.
+            save_steps(swarm, name, value=float(index >= 2), weight=weight)
             announce_steps(swarm, name, weight)
         swarm.run_rounds(1)
     swarm.run_rounds(3)
-    assert get_value(swarm, "owner") == pytest.approx(6, rel=0.1)
+    assert get_value(swarm, "owner") == pytest.approx(6)

@@ -14,6 +14,10 @@ def test_a_weight_that_rises_during_an_interval_keeps_the_mean_of_its_base(monke
     for phone in (first, second):
         phone.trainer.synchronize()
     swarm.run_rounds(2)
+    # A block has followed the first `synchronize`, so only new trainers share a base.
+    for phone in (first, second):
+        phone.trainer.close()
+    first, second = (Phone(monkeypatch, swarm, name, min_update_interval_rounds=0) for name in "ab")
     base_value = swarm.devices["c"].get_estimate().tensors["w"][0]
     if has_unpublished_step:
         second.take_steps(1, 0.01)
