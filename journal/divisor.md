@@ -8,7 +8,7 @@ The repeated announcements were also half of all offers that an owner handled.
 
 ## Decision
 
-**A block's divisor is at least the greatest weight that was in progress at any block since the oldest base of its steps.**
+**A block's divisor is at least the greatest weight that was in progress at any block with a step from the oldest base of its steps, or from a later one.**
 
 The first block with a step from some base counts all steps that were announced from it. Every later block with one of them has at least that divisor. So their coefficients add up to at most 1,
 and nothing that happens after the first block matters: no timeout, no stop and no change of owner.
@@ -16,9 +16,9 @@ and nothing that happens after the first block matters: no timeout, no stop and 
 | Part | Where | Rule |
 |---|---|---|
 | Base | `progress/activity.py` | An announcement records the branch's step count. The saved step keeps it, and its offers name it. |
-| History | `accounts/cohorts.py` | Each block records the weight in progress, and the branch's header keeps 32 such entries. Folding two only raises a divisor. |
+| History | `accounts/cohorts.py` | Each block records the weight in progress under the newest base of its steps, and the branch's header keeps 32 such entries. Folding two only raises a divisor. |
 | Owner's table | `progress/trainer_table.py` | A silent trainer stays for K rounds, but counts only in blocks with a step whose base it may share. A transfer passes the table on, and a change of settings keeps it. |
-| Weight | `limit_step_weight` | A step that is saved after a block from its base counts with at most the weight that this block had reserved for it. |
+| Weight | `limit_step_weight` | A step that is saved after a block with a step from its base or a later one counts with at most the weight that this block had reserved for it. |
 | Renewals | `Announcer` | A step's offer announces the next step. Another message follows only for a new owner, a change, or a step that takes longer than expected, at doubling intervals. |
 
 ## Options that lost
@@ -53,7 +53,6 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 
 ## Cost
 
-- The divisor falls one block later than the number of trainers, since a step begins before its predecessor is published.
 - A block with a late step is divided by the greatest cohort since its base. A phone that returns in the evening with a step of the morning thus shortens that block to the night's divisor. [H480](bugs/H480-late-steps-shorten-blocks.md) limits how often.
 - A withdrawal that is lost, as when the owner stops at the same moment, shortens the steps of one base, if those follow within K rounds.
 - Stripes whose owners know different trainers have different divisors. After a failover that lasts for the steps of one base, where it lasted for 2.5 rounds.
@@ -68,6 +67,5 @@ A trainer that stops is absent for 5 rounds, and the cohort's padding and failov
 | Each is killed once in 360 rounds | 0.99 | 0.98 to 0.99 |
 | Each suspends once in 18 rounds | 0.93 to 0.94 | 0.89 to 0.92 |
 | Each is killed once in 18 rounds | 0.70 to 0.76 | 0.59 to 0.67 |
-| Each step's weight is drawn anew, within 50% of its mean | 1.00 | 0.84 |
 
-In the last row, a step counts with the lesser of its own weight and the one announced, while the divisor has reserved the latter. An application avoids that by announcing each step's real weight when it begins.
+These figures are of the first version, in which every block since a step's base limited it. [H481](bugs/H481-varying-counts-slow-training.md) has the change, and the cost of weights that vary.

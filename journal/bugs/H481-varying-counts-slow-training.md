@@ -1,6 +1,6 @@
-# H481: training is slower if example counts vary from round to round (open)
+# H481: training is slower if example counts vary from round to round (mostly fixed)
 
-**Found by.** An independent tester (a language model), on real processes. [The divisor's entry](../divisor.md#cost) has it as a cost.
+**Found by.** An independent tester (a language model), on real processes.
 
 **Symptom.** Ten phones ran jobs of six rounds, whose counts were log-normal with a sigma of 0.7 around each phone's mean. A round of all moved the model by 0.72 of their mean.
 The release gave 1.01, but up to 1.41 from one base. With constant counts, the two gave 0.99 and 1.00.
@@ -8,6 +8,32 @@ The release gave 1.01, but up to 1.41 from one base. With constant counts, the t
 **Cause.** A job announces each round with the count of the previous one. A round that overlaps a block counts with the lesser of the two, while the divisor has reserved the announced one.
 `train_round` cannot announce its real count when it begins.
 
-**Not tried.** That announcement would be a new member of `RoundContext`. Counting a light round with its announced weight would restore the speed, but magnify a round of few examples.
+**Fix.** Two changes, neither of which lets a step count more than its own weight.
 
-**Test.** `test_steps_whose_weights_alternate_move_the_model_by_their_mean` in `tests/protocol/test_overlapping_steps.py` is expected to fail.
+1. A block records its cohort under the newest base of its steps, not under its own position. A block of older bases has spent nothing of a step's mean, so it limits neither its weight nor its divisor.
+   With overlap, that is the block which arrives during nearly every step. If an upload has a step that no offer names, the block counts as one of the newest base.
+2. A job announces the lower quartile of its last 8 counts. The divisor wastes only what it has reserved beyond a late round's count, and a low announcement is seldom above that.
+   The peer expects the same of the next step, so that no further offer is needed.
+
+The table has the model's move for a round of all jobs over their mean, in the simulator, with a sigma of 0.7. Two figures are two seeds. With constant counts, the release gave 0.94 to 0.97, and all others 1.00.
+
+| Jobs | Release | Before | Change 1 | Both |
+|---|---|---|---|---|
+| 10 that start together, 6 rounds of 0.8 periods | 0.94, 0.93 | 0.73, 0.67 | 0.94, 0.93 | BOTH1 |
+| 10 with random phases, 25 rounds of 0.8 periods | 0.94, 1.01 | 0.67, 0.55 | 0.98, 0.67 | BOTH2 |
+| The same, of 0.2 periods | 0.94, 0.94 | 0.82, 0.77 | 0.82, 0.77 | BOTH3 |
+| The same, with durations in proportion to the count | 0.95, 0.89 | 0.62, 0.57 | 0.79, 0.81 | BOTH4 |
+| 24 of those | 0.98 | 0.59 | 0.76 | BOTH5 |
+
+| Rejected | Why |
+|---|---|
+| A light round counts with its announced weight, or its block gets a lower divisor | It magnifies a round of few examples. |
+| The least of the last 3 or 8 counts | It is up to 0.05 faster or slower, and one tiny round then mutes as many later ones. |
+| The owner scales the late steps of a base to the sum of their announcements | It needs a factor for each upload, which its receipt cannot know if the upload was repeated. |
+
+**What remains.** A block that mixes two bases is divided by the greater of their weights, which differ by chance. That costs up to 15% with 10 phones, and falls with the root of their number.
+
+**Cost.** A late round of a phone whose counts vary counts with about 0.45 of its mean count, where it had 0.62. After a lasting rise of the counts, that lasts for 7 rounds instead of one.
+More steps are heavier than announced, which is where [W321](W321-trainers-leave-the-divisor.md) has a limit.
+
+**Tests.** `tests/training/test_varying_counts.py`, `tests/protocol/test_overlapping_steps.py`, and the mutant `COHORT_HAS_OLDEST_BASE`.

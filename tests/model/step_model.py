@@ -50,6 +50,7 @@ class Mutant(enum.Enum):
     WEIGHT_IS_NOT_LIMITED = enum.auto()
     OWNER_IGNORES_EXCESS_WEIGHT = enum.auto()
     PEAK_NEVER_ENDS = enum.auto()
+    COHORT_HAS_OLDEST_BASE = enum.auto()
     MERGE_WEIGHS_BLOCKS = enum.auto()
 
 
@@ -256,6 +257,8 @@ class StepModel:
             participants = self.table.count_participants(header, base_step_count, self.progress)
             min_divisor = 0 if self.mutant is Mutant.FINISHED_AUTHOR_LEAVES else participants.min_divisor
             divisor, cohort = max(participants.weight, min_divisor), participants.cohort
+            if self.mutant is Mutant.COHORT_HAS_OLDEST_BASE:
+                cohort = replace(cohort, step_count=min(each.base.step_count for each in steps))
         height = self.progress.merged.header.totals.get(self.chain_id, ChainTotal()).height + 1
         head = BranchHead(self.chain_id, height, 0)
         block = StepBlock(head, self.progress.heads, manifest, header.weight_units, divisor, cohort=cohort)

@@ -2,7 +2,9 @@
 
 import pytest
 
-from tests.model.step_model import Mutant, find_violation
+from pushsum.accounts.cohorts import StepBase
+from pushsum.accounts.manifest import Manifest
+from tests.model.step_model import Mutant, Step, StepModel, find_violation
 
 
 def test_steps_from_one_base_count_at_most_their_mean():
@@ -27,3 +29,17 @@ def test_steps_from_one_base_count_at_most_their_mean():
 def test_mutant_fails_on_a_seed_that_the_rules_pass(mutant, seed, expected_prefix):
     assert find_violation(seed) is None
     assert (find_violation(seed, mutant) or "").startswith(expected_prefix)
+
+
+@pytest.mark.parametrize(("has_unoffered_step", "expected_step_count"), [(False, 0), (True, 1)])
+def test_a_block_has_the_newest_base_if_an_upload_has_passed_its_offer(has_unoffered_step, expected_step_count):
+    model = StepModel(0, None)
+    first, second = model.trainers[:2]
+    for handle_event in (model.handle_begin, model.handle_save):
+        handle_event(first)
+        handle_event(second)
+    model.deliver_offers()
+    model.write_block([first.saved])
+    later = Step(2, frozenset({0}), weight=1.0, base=StepBase(1, 1.0), manifest=Manifest.from_range(1, 1, 2))
+    model.write_block([second.saved, *[later] * has_unoffered_step])
+    assert model.progress.cohorts[-1].step_count == expected_step_count
