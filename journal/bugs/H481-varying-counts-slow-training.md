@@ -19,11 +19,11 @@ The table has the model's move for a round of all jobs over their mean, in the s
 
 | Jobs | Release | Before | Change 1 | Both |
 |---|---|---|---|---|
-| 10 that start together, 6 rounds of 0.8 periods | 0.94, 0.93 | 0.73, 0.67 | 0.94, 0.93 | BOTH1 |
-| 10 with random phases, 25 rounds of 0.8 periods | 0.94, 1.01 | 0.67, 0.55 | 0.98, 0.67 | BOTH2 |
-| The same, of 0.2 periods | 0.94, 0.94 | 0.82, 0.77 | 0.82, 0.77 | BOTH3 |
-| The same, with durations in proportion to the count | 0.95, 0.89 | 0.62, 0.57 | 0.79, 0.81 | BOTH4 |
-| 24 of those | 0.98 | 0.59 | 0.76 | BOTH5 |
+| 10 that start together, 6 rounds of 0.8 periods | 0.94, 0.93 | 0.73, 0.67 | 0.94, 0.93 | 0.93, 0.93 |
+| 10 with random phases, 25 rounds of 0.8 periods | 0.94, 1.01 | 0.67, 0.55 | 0.98, 0.67 | 0.98, 0.87 |
+| The same, of 0.2 periods | 0.94, 0.94 | 0.82, 0.77 | 0.82, 0.77 | 0.87, 0.84 |
+| The same, with durations in proportion to the count | 0.95, 0.89 | 0.62, 0.57 | 0.79, 0.81 | 0.89, 0.96 |
+| 24 of those | 0.98 | 0.59 | 0.76 | 0.90 |
 
 | Rejected | Why |
 |---|---|
@@ -31,9 +31,9 @@ The table has the model's move for a round of all jobs over their mean, in the s
 | The least of the last 3 or 8 counts | It is up to 0.05 faster or slower, and one tiny round then mutes as many later ones. |
 | The owner scales the late steps of a base to the sum of their announcements | It needs a factor for each upload, which its receipt cannot know if the upload was repeated. |
 
-**What remains.** A block that mixes two bases is divided by the greater of their weights, which differ by chance. That costs up to 15% with 10 phones, and falls with the root of their number.
+**What remains.** A block that mixes two bases is divided by the greater of their weights, which differ by chance. That, and the reserve that light rounds still waste, cost up to 16% with 10 phones. The first part should fall with the root of their number.
 
-**Cost.** A late round of a phone whose counts vary counts with about 0.45 of its mean count, where it had 0.62. After a lasting rise of the counts, that lasts for 7 rounds instead of one.
+**Cost.** A late round of a phone whose counts vary counts with about 0.4 of its mean count by calculation, where it had 0.62. After a lasting rise of the counts, that lasts for 7 rounds instead of one.
 More steps are heavier than announced, which is where [W321](W321-trainers-leave-the-divisor.md) has a limit.
 
 **Tests.** `tests/training/test_varying_counts.py`, `tests/protocol/test_overlapping_steps.py`, and the mutant `COHORT_HAS_OLDEST_BASE`.

@@ -23,6 +23,7 @@ def test_steps_from_one_base_count_at_most_their_mean():
         (Mutant.WEIGHT_IS_NOT_LIMITED, 991, "overshoot"),
         (Mutant.OWNER_IGNORES_EXCESS_WEIGHT, 178, "overshoot"),
         (Mutant.PEAK_NEVER_ENDS, 0, "too short"),
+        (Mutant.COHORT_HAS_OLDEST_BASE, 24, "overshoot"),
         (Mutant.MERGE_WEIGHS_BLOCKS, 6, "pulled back"),
     ],
 )
