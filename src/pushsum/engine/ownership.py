@@ -4,7 +4,7 @@ The role follows from the replica and from the preferred owner that is alive:
 
 | Preferred account | This peer |
 |---|---|
-| None | Opens an account after a random delay, or resumes one that it owns |
+| None | Opens an account after a random delay, or at once as a deputy, or resumes one that it owns |
 | Its own | Absorbs its other accounts, settles sums, sends heartbeats, and in time transfers it to a neighbor |
 | Another peer's | Transfers each account that it owns to that peer |
 
@@ -30,8 +30,9 @@ from pushsum.progress.step_writer import StepWriter
 from pushsum.progress.trainer_table import TrainerTable
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
+from pushsum.roster.deputies import Deputy, choose_deputy_tags
 from pushsum.roster.neighbors import Neighbor, Neighbors
-from pushsum.roster.owners import OwnerTracker
+from pushsum.roster.owners import OwnerRoute, OwnerTracker
 from pushsum.rpc.calls import Call, Request
 from pushsum.wire.messages.collections import Capability, Collection
 from pushsum.wire.messages.handover import Confirmation, OwnershipRequest
@@ -41,6 +42,8 @@ from pushsum.wire.messages.shares import CallBody
 
 # After this many heartbeats without a block, those of all stripes move to the start of a round, and share renewals.
 _IDLE_HEARTBEAT_COUNT = 8
+# An owner has deputies for this long after a step offer or block. An epoch in pairs outlasts any failover.
+_WATCH_ROUNDS = 4
 # The rounds with offers after which an owner passes the role on.
 _TERM_ROUND_COUNT = 16
 # No owner passes the role on sooner, unless it is stopping. Reports of the load are stale until then.
@@ -114,7 +117,12 @@ class Ownership:
         self.remainders = RemainderKeeper(context, neighbors, tracker, stripe_index)
         self.own_blocks = OwnBlocks(context, neighbors, stripe_index)
         self.term: Term | None = None
+        self._deputy = Deputy(context, neighbors)
         self._ownerless_since: float | None = None
+        # The replica's number of step blocks, and the time of the last new one or of the last step offer.
+        self._step_block_count, self._trained_at = replica.progress.step_block_count, -math.inf
+        # When this peer last opened or resumed an account, with no table of trainers from its previous owner.
+        self._failover_at = -math.inf
         self._transfer: Call[CallBody] | None = None
         self._transfer_at = self._stalled_at = -math.inf
         # When the next heartbeat is due, and how many in a row have had no new block.
@@ -151,6 +159,7 @@ class Ownership:
         if offer.kind.lane is not Lane.STEP:
             term.collector.handle_offer(offer)
             return
+        self._trained_at = self._context.clock.now
         # The first step block fixes the model from which the swarm trains. Until this peer has the author's model, the
         # offer only shows that the author is training.
         heights, replica = offer.base_heights, self._replica
@@ -166,10 +175,12 @@ class Ownership:
         if self.term is not None and situation.capability > Capability.SLOW:
             self._cancel_late_transfer()
         self._finish_transfer(is_slow=situation.capability is Capability.SLOW)
+        self._record_step_blocks()
         if self._tracker.route is None:
             self._advance_failover(situation)
         else:
             self._ownerless_since = None
+            self._watch_owner(self._tracker.route, situation)
         self._update_term()
         if (term := self.term) is None:
             self.remainders.advance()
@@ -182,7 +193,10 @@ class Ownership:
             self._settle_sum(finished.collection, total)
             holders += finished.holders[1:]
             self._record_duration(finished)
-        for finished, total in term.step_writer.take_finished():
+        # The first block from a base must count all trainers, which announce themselves at a new owner's heartbeat.
+        announced_at = self._failover_at + self._context.connections.timeouts.request_s
+        has_trainers = situation.is_alone or self._context.clock.is_due(announced_at)
+        for finished, total in term.step_writer.take_finished() if has_trainers else ():
             term.step_writer.settle_sum(finished.collection, total)
             holders += finished.holders[1:]
             self._record_duration(finished)
@@ -218,6 +232,18 @@ class Ownership:
         is_late = clock.now > finished.started_at + _STALL_ROUNDS * clock.period_s
         if is_late and not finished.is_slow and self._tasks.epochs is None:
             self._stalled_at = clock.now
+
+    def _record_step_blocks(self) -> None:
+        if (count := self._replica.progress.step_block_count) != self._step_block_count:
+            self._step_block_count, self._trained_at = count, self._context.clock.now
+
+    def _watch_owner(self, route: OwnerRoute, situation: Situation) -> None:
+        is_silent = route.next_hop_id != self._context.state.peer_id and self._deputy.detect_silence(route)
+        if is_silent and situation.capability > Capability.SLOW and not self._replica.is_catching_up:
+            self._context.counters["silent_owners_replaced"] += 1
+            self._tracker.record_silence(route.heartbeat)
+            if self._tracker.route is None:
+                self._take_role(situation)
 
     def _update_term(self) -> None:
         route, account_id = self._tracker.route, None
@@ -264,7 +290,12 @@ class Ownership:
         has_faster_neighbor = any(each.capability > Capability.SLOW for each in self._neighbors.linked)
         if situation.capability is Capability.SLOW and has_faster_neighbor and not owned_ids:
             return
-        if not owned_ids:
+        self._take_role(situation)
+
+    def _take_role(self, situation: Situation) -> None:
+        context, clock = self._context, self._context.clock
+        self._failover_at = clock.now
+        if not (owned_ids := self.owned_ids):
             # A crash can set the swarm round back.
             known_rank = max(self._replica.accounts.by_id, default=0) >> _RANDOM_ID_BIT_COUNT
             age_rank = min(max(known_rank + 1, clock.swarm_round), 2 ** (63 - _RANDOM_ID_BIT_COUNT) - 1)
@@ -291,14 +322,18 @@ class Ownership:
             self._write_block(account_id, added=Sum(entry.header), lane=entry.lane, data=entry.data)
 
     def _send_heartbeat(self, account_id: int, situation: Situation) -> None:
-        """Give the tracker a new heartbeat, once a round, for each block, and for each change of an epoch."""
+        """Give the tracker a new heartbeat, once a round, for each block or change of an epoch, and for a void one."""
         context, clock, heights = self._context, self._context.clock, self._replica.accounts.heights
         route = self._tracker.route
         is_own = route is not None and route.next_hop_id == context.state.peer_id
         epochs = self._tasks.epochs.list_epochs(self._stripe.index) if self._tasks.epochs is not None else ()
         is_latest = route is not None and is_own and route.heartbeat.height == heights[account_id]
         swarm_time = clock.swarm_time
-        if route is not None and is_latest and route.heartbeat.epochs != epochs:
+        if (
+            route is not None
+            and is_latest
+            and (route.heartbeat.epochs != epochs or self._tracker.is_void(route.heartbeat))
+        ):
             is_latest, swarm_time = False, max(swarm_time, math.nextafter(route.heartbeat.swarm_time, math.inf))
         if route is not None and is_latest and not clock.is_due(self._heartbeat_at):
             return
@@ -306,7 +341,12 @@ class Ownership:
         is_idle = self._repeat_count >= _IDLE_HEARTBEAT_COUNT
         self._heartbeat_at = clock.get_time(clock.swarm_round + 1) if is_idle else clock.now + clock.period_s
         head = self._replica.accounts.by_id[account_id].head
-        heartbeat = Heartbeat(account_id, head.height, swarm_time, context.contact, epochs, head.checksum)
+        is_watched = self._tasks.epochs is None and clock.now < self._trained_at + _WATCH_ROUNDS * clock.period_s
+        tags = choose_deputy_tags(self._neighbors, self._stripe.index) if is_watched else ()
+        silent_owners = self._tracker.list_silent_owners()
+        heartbeat = Heartbeat(
+            account_id, head.height, swarm_time, context.contact, epochs, head.checksum, tags, silent_owners
+        )
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
             self._replica.recency.record_own_heartbeat(is_alone=situation.is_alone)

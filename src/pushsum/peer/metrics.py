@@ -16,6 +16,7 @@ _DESCRIPTIONS = {
     "forks_rescued": "Losing sides of forked accounts whose entries this peer has added again.",
     "accounts_opened": "Accounts opened because no owner of a stripe was reachable.",
     "accounts_received": "Whole accounts downloaded to catch up.",
+    "silent_owners_replaced": "Owners that this peer, as their deputy, has found silent.",
     "accounts_transferred": "Accounts passed to another owner.",
     "aggregated_uploads": "Stripes with an update that went up in a sum of at least min_aggregation_count.",
     "batches_refined": "Times that this peer asked a batch for more bits, because its masked sum had wrapped.",

@@ -12,6 +12,17 @@ from pushsum.wire.messages.collections import MAX_EPOCH_COUNT, Capability
 from pushsum.wire.messages.pairs import Epoch
 
 Duration = Annotated[float, Range(0, 1e12)]
+MAX_DEPUTY_COUNT = 3
+MAX_SILENT_OWNER_COUNT = 4
+
+
+@dataclass(frozen=True, slots=True)
+class SilentOwner:
+    """Voids the heartbeats of `account_id` up to the one with `height` and `swarm_time`."""
+
+    account_id: Identifier
+    height: Height
+    swarm_time: SwarmTime
 
 
 @dataclass(frozen=True, slots=True)
@@ -26,6 +37,10 @@ class Heartbeat:
     epochs: Annotated[tuple[Epoch, ...], MaxLength(MAX_EPOCH_COUNT)] = ()
     # `Head.checksum` at `height`. It reveals a fork whose sides have the same height.
     checksum: Identifier = 0
+    # The low 16 bits of the ids of the neighbors that watch the owner, first the one that would replace it.
+    deputy_tags: Annotated[tuple[Annotated[int, Range(0, 0xFFFF)], ...], MaxLength(MAX_DEPUTY_COUNT)] = ()
+    # The earlier owners that a deputy has found silent, until their heartbeats have expired.
+    silent_owners: Annotated[tuple[SilentOwner, ...], MaxLength(MAX_SILENT_OWNER_COUNT)] = ()
 
     @property
     def version(self) -> tuple[int, float]:
