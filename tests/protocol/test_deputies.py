@@ -43,8 +43,8 @@ def test_the_first_running_deputy_replaces_a_lost_owner(lost_deputy_count, max_r
 def test_an_owner_that_only_its_deputy_has_lost_keeps_its_term():
     run, owner, deputies = start_training()
     swarm, ownership = run.swarm, get_node(run.swarm, owner).engine._stripes[0].ownership
-    term = ownership.term
-    wait_until(swarm, lambda: get_tracker(swarm, deputies[0]).route.sent_at > swarm.scheduler.now - 0.5)
+    term, route = ownership.term, get_tracker(swarm, deputies[0]).route
+    wait_until(swarm, lambda: get_tracker(swarm, deputies[0]).route is not route)
     swarm.network.set_pair_blocked(owner, deputies[0])
     wait_until(swarm, lambda: sum_counter(swarm, "silent_owners_replaced"), 0.7)
     run.run_rounds(0.1)

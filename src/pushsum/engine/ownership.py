@@ -241,6 +241,7 @@ class Ownership:
         is_silent = route.next_hop_id != self._context.state.peer_id and self._deputy.detect_silence(route)
         if is_silent and situation.capability > Capability.SLOW and not self._replica.is_catching_up:
             self._context.counters["silent_owners_replaced"] += 1
+            self._deputy.record_takeover(route)
             self._tracker.record_silence(route.heartbeat)
             if self._tracker.route is None:
                 self._take_role(situation)
@@ -342,7 +343,7 @@ class Ownership:
         self._heartbeat_at = clock.get_time(clock.swarm_round + 1) if is_idle else clock.now + clock.period_s
         head = self._replica.accounts.by_id[account_id].head
         is_watched = self._tasks.epochs is None and clock.now < self._trained_at + _WATCH_ROUNDS * clock.period_s
-        tags = choose_deputy_tags(self._neighbors, self._stripe.index) if is_watched else ()
+        tags = choose_deputy_tags(context, self._neighbors, self._stripe.index) if is_watched else ()
         silent_owners = self._tracker.list_silent_owners()
         heartbeat = Heartbeat(
             account_id, head.height, swarm_time, context.contact, epochs, head.checksum, tags, silent_owners

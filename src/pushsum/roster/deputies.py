@@ -9,7 +9,7 @@ import math
 from pushsum.base import tuning
 from pushsum.overlay.connections import Connection
 from pushsum.roster.context import Context
-from pushsum.roster.neighbors import Neighbors
+from pushsum.roster.neighbors import REPORT_ROUNDS, Neighbors
 from pushsum.roster.owners import OwnerRoute
 from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.reports import MAX_DEPUTY_COUNT
@@ -19,11 +19,13 @@ _TAG_MASK = 0xFFFF
 _PING_TIMEOUTS, _RANK_TIMEOUTS = 0.25, 0.5
 
 
-def choose_deputy_tags(neighbors: Neighbors, stripe_index: int) -> tuple[int, ...]:
+def choose_deputy_tags(context: Context, neighbors: Neighbors, stripe_index: int) -> tuple[int, ...]:
     """Return `Heartbeat.deputy_tags`: the linked neighbors that would be the best owners, best first."""
     ranks: dict[int, tuple[int, ...]] = {}
+    # A neighbor that has stopped stays linked for several rounds.
+    cutoff = context.clock.now - REPORT_ROUNDS * context.clock.period_s
     for neighbor in neighbors.linked:
-        if neighbor.report is not None and neighbor.capability > Capability.SLOW:
+        if neighbor.report and neighbor.capability > Capability.SLOW and neighbor.connection.heard_at > cutoff:
             profile, peer_id = neighbor.report.profile, neighbor.contact.peer_id
             # Each stripe has another order of equal neighbors, so that no deputy gets all stripes.
             tie_breaker = peer_id >> 6 * stripe_index & _TAG_MASK
@@ -43,6 +45,8 @@ class Deputy:
         self._pinged_at = self._suspected_at = math.inf
         # For the answer to that ping. It is fixed then, since the connection's own timeout would extend it.
         self._deadline = math.inf
+        # The incarnation of the last owner that this peer has replaced, and when. The fault may be in their link.
+        self._silent: tuple[int, float] = 0, -math.inf
 
     def detect_silence(self, route: OwnerRoute) -> bool:
         """Ping the owner of `route` if this peer is its deputy. Return whether this peer should now replace it."""
@@ -57,7 +61,10 @@ class Deputy:
             return False
         self._connection, rank = connection, heartbeat.deputy_tags.index(tag)
         timeout_s = self._compute_timeout_s(connection)
-        heard_at = max(route.sent_at, clock.now - connections.get_silence_s(owner.peer_id))
+        heard_at = clock.now - connections.get_silence_s(owner.peer_id)
+        if owner.incarnation == self._silent[0] and heard_at <= self._silent[1]:
+            return False
+        heard_at = max(heard_at, route.sent_at)
         if heard_at >= self._pinged_at or previous is None:
             self._pinged_at = self._suspected_at = math.inf
         if self._pinged_at == math.inf:
@@ -67,6 +74,10 @@ class Deputy:
             if (current := connections.connect(owner)) is not None:
                 connections.ping(current)
         return clock.is_due(self._deadline) and self._confirm_connectivity()
+
+    def record_takeover(self, route: OwnerRoute) -> None:
+        """Do not watch the owner of `route` again until it has been heard directly."""
+        self._silent = route.heartbeat.owner.incarnation, self._context.clock.now
 
     def _compute_timeout_s(self, connection: Connection) -> float:
         """Return how long the owner may take to answer a ping. Under overload, delays outgrow their measurement."""
