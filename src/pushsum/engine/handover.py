@@ -13,7 +13,7 @@ from pushsum.roster.context import Context
 from pushsum.roster.join_gossip import JoinGossip
 from pushsum.roster.neighbors import Neighbors
 from pushsum.rpc.calls import Request
-from pushsum.wire.messages.handover import Confirmation, RemainderShare, SuccessorRequest
+from pushsum.wire.messages.handover import Confirmation, OwnershipRequest, RemainderShare, SuccessorRequest
 from pushsum.wire.messages.shares import CallBody
 
 
@@ -49,6 +49,8 @@ class Handover:
         if self.goal is not Goal.RUN or not context.state.has_joined:
             request.refuse()
             return
+        if isinstance(request.body, OwnershipRequest):
+            self._stripes[stripe_index].ownership.expect_transfer(request.body)
         self._expected_until[stripe_index] = context.clock.now + context.connections.timeouts.request_s
         request.send_reply(Confirmation())
 

@@ -123,6 +123,8 @@ class Ownership:
         self._step_block_count, self._trained_at = replica.progress.step_block_count, -math.inf
         # When this peer last opened or resumed an account, with no table of trainers from its previous owner.
         self._failover_at = -math.inf
+        # `StepWriter.late_collected_at` for the next term.
+        self._late_collected_at = -math.inf
         self._transfer: Call[CallBody] | None = None
         self._transfer_at = self._stalled_at = -math.inf
         # When the next heartbeat is due, and how many in a row have had no new block.
@@ -165,6 +167,10 @@ class Ownership:
         heights, replica = offer.base_heights, self._replica
         has_base = replica.progress.branches or (heights is not None and not replica.accounts.find_unreached(heights))
         term.step_writer.handle_offer(offer if has_base else replace(offer, manifest=Manifest()))
+
+    def expect_transfer(self, body: OwnershipRequest) -> None:
+        if body.late_age_s is not None:
+            self._late_collected_at = self._context.clock.now - body.late_age_s
 
     def handle_trainer_list(self, request: Request[CallBody], body: TrainerList) -> None:
         self._trainers.merge_pending(body.data, self._context.connections.timeouts.request_s)
@@ -259,6 +265,7 @@ class Ownership:
         if self.term is None and account_id is not None and not self._replica.is_catching_up:
             context, index = self._context, self._stripe.index
             step_writer = StepWriter(context, self._tasks, self._replica, self._trainers, index, account_id)
+            step_writer.late_collected_at = self._late_collected_at
             self.term = Term(
                 account_id, context.clock.now, Collector(context, self._tasks, index, account_id), step_writer
             )
@@ -485,7 +492,9 @@ class Ownership:
         context = self._context
         is_other_peer = contact.peer_id != context.state.peer_id
         if self._transfer is None and is_other_peer and context.clock.is_due(self._transfer_at):
-            self._transfer = context.calls.start_call(contact, OwnershipRequest(self._stripe.index))
+            age_s = context.clock.now - self.term.step_writer.late_collected_at if self.term else math.inf
+            request = OwnershipRequest(self._stripe.index, age_s if age_s < math.inf else None)
+            self._transfer = context.calls.start_call(contact, request)
             self._transfer_at = context.clock.now
 
     def _cancel_late_transfer(self) -> None:

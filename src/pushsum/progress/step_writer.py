@@ -48,7 +48,9 @@ class StepWriter(Collector):
         self._trainers = trainers
         # By the id of an open collection, the oldest base of its offers. A lender's later offers have later ones.
         self._base_step_counts: dict[int, int] = {}
-        self._lent_at = self._delayed_until = self._late_collected_at = -math.inf
+        self._lent_at = self._delayed_until = -math.inf
+        # It includes the collections of the previous owner.
+        self.late_collected_at = -math.inf
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
 
     def handle_offer(self, offer: EntryOffer) -> None:
@@ -120,9 +122,9 @@ class StepWriter(Collector):
         others = [each for each in offers if each.author.peer_id not in late_ids]
         fast_count = sum(not each.is_slow for each in others)
         if late and fast_count and (fast_count >= min_count or len(offers) < min_count):
-            if clock.now < self._late_collected_at + _LATE_INTERVAL_ROUNDS * clock.period_s:
+            if clock.now < self.late_collected_at + _LATE_INTERVAL_ROUNDS * clock.period_s:
                 return self._split_by_speed(kind, others, min_count)
-            self._late_collected_at = clock.now
+            self.late_collected_at = clock.now
             if len(late) >= min_count and fast_count >= min_count:
                 return [*self._split_by_speed(kind, others, min_count), late]
         return self._split_by_speed(kind, offers, min_count)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pushsum.accounts.author_log import Entry
 from pushsum.accounts.sums import Identifier
 from pushsum.base.constraints import StripeIndex
+from pushsum.wire.messages.reports import Duration
 
 
 @dataclass(frozen=True, slots=True)
@@ -12,6 +13,8 @@ class OwnershipRequest:
     """Asks whether the receiver will take the sender's accounts."""
 
     stripe_index: StripeIndex
+    # The time since the sender has last collected late steps, if it has. The receiver keeps their interval.
+    late_age_s: Duration | None = None
 
 
 @dataclass(frozen=True, slots=True)
