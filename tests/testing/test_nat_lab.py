@@ -115,6 +115,18 @@ def test_a_punch_succeeds_after_one_whose_ends_did_not_overlap(open_lab, late_en
     assert_delivers(first, second, 3)
 
 
+def test_a_punch_succeeds_after_one_whose_second_end_was_paused(open_lab):
+    """K21: the first end closed its socket after 10 s, and its router then dropped the pair's SYNs for 120 s."""
+    _, _, (first, second) = open_lab(["double", "home"])
+    for endpoint, other, pause_s in (first, second, 11), (second, first, 0):
+        endpoint.call("punch", 2, 2, other.addresses, endpoint is first)
+        assert not endpoint.call("take_event", "Connected", 2, FAILURE_TIMEOUT_S)
+        endpoint.call("close_connection", 2)
+        time.sleep(pause_s)
+    start_punch(first, second, 3)
+    assert_delivers(first, second, 3)
+
+
 @pytest.mark.parametrize("preset", PRESETS)
 def test_preset_starts_with_a_public_peer(preset):
     assert list_kinds(preset)[0] == "public"

@@ -36,8 +36,10 @@ _MAX_ACCEPTED_COUNT = 64
 _GREETING_TIMEOUT_S = 10.0
 _ACCEPT_RETRY_PERIOD_S = 0.02
 # How long, and how many, unanswered attempts stay open after their punches have failed.
-_LINGER_S = 10.0
+_LINGER_S = 120.0
 _MAX_LINGERING_COUNT = 32
+# A punch continues only an attempt that has lingered for less. An older one seldom retransmits its SYN.
+_MAX_CONTINUED_LINGER_S = 10.0
 
 # Its result is the connected socket and its remote host.
 _Attempt = asyncio.Task[tuple[socket.socket, str]]
@@ -135,6 +137,12 @@ class PunchPort:
 
     async def _run_attempt(self, punch: _Punch, candidate: Candidate) -> tuple[socket.socket, str]:
         """Continue the lingering attempt to `candidate`, or start one. If cancelled, leave it in `punch.attempts`."""
+        if (lingering := self._lingering.get(candidate)) is not None:
+            attempt, timer = lingering
+            if self._loop.time() > timer.when() - _LINGER_S + _MAX_CONTINUED_LINGER_S:
+                self._discard_lingering(candidate)
+                # Its socket holds the pair of ports until the cancellation has run.
+                await asyncio.wait([attempt])
         if candidate in self._lingering:
             attempt, timer = self._lingering.pop(candidate)
             timer.cancel()
