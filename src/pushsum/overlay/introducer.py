@@ -147,6 +147,7 @@ def _build_introduction(
     hosts, local = {split_address(each)[0] for each in receiver.punch_addresses}, other.addresses.local
     shares_router = any(split_address(each)[0] in hosts for each in other.punch_addresses if not is_ipv6(each))
     lan_address = local if local is not None and shares_router and is_on_lan(local) else None
-    return Introduction(
+    introduction = Introduction(
         other.contact, request.token, request.is_relayed, is_initiator, other.punch_addresses, lan_address
     )
+    return replace(introduction, is_symmetric=other.addresses.is_symmetric)

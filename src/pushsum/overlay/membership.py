@@ -24,6 +24,8 @@ _SEED_RECHECK_ROUNDS = 360
 # A full view is stable once it has mixed for the first, and no contact has failed for the second.
 # It then gets a new partner only once in the second.
 _MIXING_ROUNDS, _STABLE_DIAL_ROUNDS = 32, 8
+# After a shuffle with a crowded peer, the next dial waits a round for each so many of its connections.
+_CROWDED_LOAD_PER_ROUND, _MAX_CROWDED_DIAL_ROUNDS = 6, 64
 # In a round without a dial. A shuffle in each would be a third of an idle peer's bytes.
 _STABLE_SHUFFLE_PROBABILITY = 1 / 4
 # A stable view still changes with every shuffle, and the saved contacts stay as useful as the new ones.
@@ -103,8 +105,8 @@ class Membership(OverlayComponent):
             contact, _ = max(self._view.values(), key=lambda entry: entry[1])
             self._view[contact.peer_id] = (contact, 0)
             if self._connections.get_by_peer_id(contact.peer_id) is None:
-                # Public peers may be few, and every other peer dials only them.
-                rounds = tuning.IDLE_TIMEOUT_ROUNDS * self._connections.dials_from_punch_port
+                # Public peers may be few, and every other peer dials only them. A full view mixes on open connections.
+                rounds = tuning.IDLE_TIMEOUT_ROUNDS * (self._connections.dials_from_punch_port or self._is_full)
                 if self._is_stable:
                     rounds = _STABLE_DIAL_ROUNDS
                 period_s = tuning.MIN_FULL_VIEW_DIAL_PERIOD_S if self._is_full else tuning.MIN_SHUFFLE_DIAL_PERIOD_S
@@ -135,6 +137,10 @@ class Membership(OverlayComponent):
                 if len(self._view) < tuning.VIEW_SIZE or contact.peer_id in self._view:
                     self._view[contact.peer_id] = (contact, 0)
                     self._save()
+        if address in self._dialed and connection.is_crowded and not self._is_full:
+            # Most peers may know only this one, so together they must dial it at a rate that it can bear.
+            round_count = min(connection.load % tuning.FULL_LOAD / _CROWDED_LOAD_PER_ROUND, _MAX_CROWDED_DIAL_ROUNDS)
+            self._dial_at = max(self._dial_at, self._clock.now + round_count * self._clock.period_s)
         if was_lost or address in self._dialed:
             self._dialed.discard(address)
             self._send_shuffle(connection, is_reconnect=was_lost)

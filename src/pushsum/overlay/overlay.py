@@ -62,7 +62,7 @@ class Overlay:
         self.context = context = OverlayContext(local, clock, connections, counters, rng)
         self.membership = Membership(context, [seed for seed in config.seeds if seed != config.address])
         self.reachability = Reachability(context, self.membership, config.address, config.alternate_address)
-        self.traversal = Traversal(context)
+        self.traversal = Traversal(context, self.membership.seeds)
 
     @property
     def is_reachable(self) -> bool:
@@ -134,7 +134,7 @@ class Overlay:
         if self.connections.is_seed:
             self.traversal.introducer.advance()
             return
-        self.membership.referrals.advance(is_reachable=self.is_reachable)
+        self.membership.referrals.advance(is_reachable=self.is_reachable, contact_count=self.membership.contact_count)
         self.reachability.advance()
         self.traversal.advance()
         self.membership.advance()

@@ -154,7 +154,7 @@ class Reachability(OverlayComponent):
             self.is_symmetric, self._observed_port = self._observed_port not in (None, port), port
             if not self.is_public:
                 self._connections.announce_addresses(
-                    replace(self._connections.addresses, local=connection.local_address)
+                    replace(self._connections.addresses, local=connection.local_address, is_symmetric=self.is_symmetric)
                 )
 
     def _set_public(self, is_public: bool) -> None:

@@ -20,6 +20,8 @@ from pushsum.wire.messages.connection import Stage
 _REQUEST = "referrals"
 # The mean interval between visits: without a connection to a member, with few, and otherwise.
 _ISOLATED_VISIT_ROUNDS, _SPARSE_VISIT_ROUNDS, _VISIT_ROUNDS = 0.5, 2, 32
+# A public peer's interval grows once a seed has this many connections, up to the second number of rounds.
+_MIN_SEED_LOAD, _MAX_PUBLIC_VISIT_ROUNDS = 8, 64
 _MIN_CONNECTION_COUNT = 3
 _MAX_CANDIDATE_COUNT = 8
 # Referred peers, and a seed's statement that the swarm is empty, are outdated after this long.
@@ -37,6 +39,8 @@ class ReferralClient(OverlayComponent):
         self._candidates = BoundedDict[int, tuple[Contact, float]](_MAX_CANDIDATE_COUNT)
         self._request = ReferralRequest(Stage.NEW, is_reachable=False)
         self._seed_index = 0
+        # The number of connections of the last seed that has answered.
+        self._seed_load = 0
         self._visited_at, self._jitter = self._clock.now, 1.0
 
     @property
@@ -61,6 +65,7 @@ class ReferralClient(OverlayComponent):
         return [contact for contact, referred_at in self._candidates.values() if self._is_recent(referred_at)]
 
     def handle_connected(self, seed: Connection) -> None:
+        self._seed_load = seed.load
         if (address := seed.dialed_address) is not None and address in self._seeds and address not in self._answers:
             self._answers[address] = Referrals(), -math.inf
             self._visited.add(address)
@@ -94,7 +99,8 @@ class ReferralClient(OverlayComponent):
             self._seed_index += 1
             self._visit_seed(addresses[self._seed_index % len(addresses)])
 
-    def advance(self, *, is_reachable: bool) -> None:
+    def advance(self, *, is_reachable: bool, contact_count: int) -> None:
+        """`contact_count` is the number of public peers that this one knows."""
         clock, connections, request = self._clock, self._connections, self._request
         if (request.stage, request.is_reachable) != (stage := self._local.stage, is_reachable):
             self._request = request = ReferralRequest(stage, is_reachable)
@@ -103,10 +109,15 @@ class ReferralClient(OverlayComponent):
         if not self._answers:
             return
         may_found = max(stage, self.swarm_stage) is Stage.NEW
-        # A public peer keeps no connection to a rendezvous, and may be the only one that its clients have.
-        is_sparse = len(connections) < _MIN_CONNECTION_COUNT or connections.addresses.public is not None
-        round_count = _ISOLATED_VISIT_ROUNDS if may_found or not connections else _VISIT_ROUNDS
-        round_count = min(round_count, _SPARSE_VISIT_ROUNDS) if is_sparse else round_count
+        round_count: float = _VISIT_ROUNDS
+        if may_found or not connections:
+            round_count = _ISOLATED_VISIT_ROUNDS
+        elif len(connections) < _MIN_CONNECTION_COUNT:
+            round_count = _SPARSE_VISIT_ROUNDS
+        elif connections.addresses.public is not None:
+            # A public peer keeps no connection to a rendezvous, and may be the only one that a seed's clients have.
+            factor = max(1, min(self._seed_load / _MIN_SEED_LOAD, contact_count))
+            round_count = min(factor * _SPARSE_VISIT_ROUNDS, _MAX_PUBLIC_VISIT_ROUNDS)
         if clock.is_due(self._visited_at + self._jitter * round_count * clock.period_s):
             self.visit_next_seed()
             for address in self._answers if may_found else ():

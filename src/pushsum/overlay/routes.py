@@ -12,6 +12,7 @@ next request for that peer starts again from IDLE. The review of a working tunne
 """
 
 import enum
+import math
 from dataclasses import dataclass, field
 
 from pushsum.base.contacts import Contact
@@ -63,6 +64,7 @@ TRANSITIONS: dict[RouteState, dict[RouteEvent, RouteState]] = {
     },
     RouteState.FINDING_INTRODUCER: {
         RouteEvent.NEIGHBOR_FOUND: RouteState.PUNCHING,
+        RouteEvent.PUNCH_INTRODUCED: RouteState.PUNCHING,
         RouteEvent.HELLO_RECEIVED: RouteState.CONNECTED,
         RouteEvent.STEP_FAILED: RouteState.CHAINING,
         RouteEvent.RULED_OUT: RouteState.FAILED,
@@ -116,10 +118,17 @@ class Route:
     connection: Connection | None = None
     # By neighbor id; None until it answers.
     replies: dict[int, RouteReply | None] = field(default_factory=dict)
+    # When the neighbors were asked, and from when the search goes on without the last ones to answer.
+    asked_at: float = 0.0
+    stragglers_deadline: float = math.inf
+    # Whether either end of this peer's punch is behind a symmetric NAT.
+    has_symmetric_end: bool = False
+    has_asked_own_seed: bool = False
     has_dialed_rendezvous: bool = False
     # A working tunnel for which a better route is sought.
     replaced: Connection | None = None
 
     def is_awaiting(self, event: RouteEvent, token: int) -> bool:
         """Return whether an introduction with `token`, of the kind `event`, is the one that this peer has requested."""
-        return token == self.token and self.connection is None and event in TRANSITIONS[self.state]
+        is_requested = bool(self.token) and token == self.token
+        return is_requested and self.connection is None and event in TRANSITIONS[self.state]

@@ -33,8 +33,9 @@ _MAX_UNPUNCHABLE_COUNT = 1024
 
 
 class Traversal(OverlayComponent):
-    def __init__(self, context: OverlayContext) -> None:
+    def __init__(self, context: OverlayContext, seeds: Sequence[str]) -> None:
         super().__init__(context)
+        self._seeds = seeds
         self._selection = RelaySelection(context)
         self.targets = TargetFilter(self._clock, self._connections)
         self.introducer = Introducer(context, self.targets)
@@ -116,6 +117,10 @@ class Traversal(OverlayComponent):
         connection.load, connection.relay_count = reply.load, reply.relay_count
         if (route := self._routes.get(reply.peer_id)) is not None:
             route.replies[connection.contact.peer_id] = reply
+            if 2 * list(route.replies.values()).count(None) < len(route.replies):
+                now = self._clock.now
+                deadline = now + max(now - route.asked_at, self._clock.retry_s)
+                route.stragglers_deadline = min(route.stragglers_deadline, deadline)
 
     def handle_introduction_request(self, connection: Connection, request: IntroductionRequest) -> None:
         self.introducer.handle_request(connection, request)
@@ -149,6 +154,8 @@ class Traversal(OverlayComponent):
             previous = connections.get_by_peer_id(contact.peer_id)
             if previous is not None and not (introduction.is_relayed or previous.is_relayed):
                 connections.close(previous)
+        elif route.replaced is None:
+            route.has_symmetric_end = introduction.is_symmetric or connections.addresses.is_symmetric
         self._apply_event(route, event)
         admitted = introduction if introduction.is_relayed else self.targets.filter_punch(introduction)
         route.connection = connections.open_introduced(via, admitted)
@@ -236,6 +243,9 @@ class Traversal(OverlayComponent):
             duration_s = timeouts.failure_s
         elif route.state is RouteState.DIALING and self._connections.dials.has_failed(route.contact.address):
             duration_s = 0.0
+        elif route.state is RouteState.PUNCHING and route.has_symmetric_end:
+            # Such a punch succeeds only if the other end accepts any source, and then without a retransmitted SYN.
+            duration_s = max(timeouts.route_step_s, tuning.MIN_TIMEOUT_S) / 3
         else:
             duration_s = timeouts.route_step_s
         neighbors = filter(None, map(self._connections.get_by_peer_id, route.replies))
@@ -260,6 +270,7 @@ class Traversal(OverlayComponent):
     def _ask_for_route(self, route: Route, connection: Connection) -> None:
         if connection.contact.peer_id not in route.replies:
             route.replies[connection.contact.peer_id] = None
+            route.asked_at, route.stragglers_deadline = self._clock.now, math.inf
             self._connections.send_request(
                 connection, RouteRequest(route.contact.peer_id), ("route", route.contact.peer_id)
             )
@@ -279,9 +290,11 @@ class Traversal(OverlayComponent):
         needs_more &= carrier is None or carrier.is_full
         is_late = self._clock.is_due(route.deadline)
         is_waiting = None in route.replies.values() and not is_late
-        if needs_more and not is_waiting and self._ask_rendezvous(route):
+        # A silent neighbor delays neither the rendezvous nor the choice of a relay, but only the search's failure.
+        expects_replies = is_waiting and not self._clock.is_due(route.stragglers_deadline)
+        if needs_more and not expects_replies and self._ask_rendezvous(route):
             return
-        if is_waiting and (is_relayed or not usable):
+        if (is_relayed and expects_replies) or (is_waiting and not usable):
             return
         if usable:
             via = min(usable, key=self._selection.compute_cost)
@@ -331,10 +344,27 @@ class Traversal(OverlayComponent):
             self._ask_for_route(route, connection)
             self._reset_deadline(route)
             return True
+        if route.state is RouteState.FINDING_INTRODUCER and address in self._seeds and self._ask_own_seed(route):
+            return True
         if not route.has_dialed_rendezvous:
             route.has_dialed_rendezvous = True
             self._connections.dial(address)
         return self._connections.dials.get(address) is not None and not self._connections.dials.has_failed(address)
+
+    def _ask_own_seed(self, route: Route) -> bool:
+        """Have this peer's dedicated seed pass the request to the other end's. Return whether to wait for that.
+
+        Seeds are connected to each other. A dial to the other seed would cost it a handshake for nearly every punch.
+        """
+        address = self._connections.addresses.rendezvous
+        if not route.has_asked_own_seed and address and (seed := self._connections.find_seed(address)):
+            route.has_asked_own_seed, route.token = True, self._generate_token()
+            path, visited_ids = (self._local.peer_id,), (seed.contact.peer_id,)
+            chain = RelayChain(route.contact, 1, path=path, visited_ids=visited_ids)
+            self._connections.send(seed, IntroductionRequest(route.contact.peer_id, route.token, False, chain))
+            self._connections.confirm_alive(seed)
+            self._reset_deadline(route)
+        return route.has_asked_own_seed and not self._clock.is_due(route.deadline)
 
     def _end_step(self, route: Route) -> None:
         if route.connection is not None:

@@ -13,7 +13,7 @@ from pushsum.wire.messages.connection import Stage
 _SAMPLE_COUNT, _CONNECTED_COUNT, _REMOTE_COUNT = 16, 4, 2
 _MAX_REMOTE_COUNT = 32
 _REMOTE_LIFETIME_ROUNDS = 12
-# A public peer visits one of its seeds every 2 rounds.
+# A public peer visits one of its seeds every 2 rounds, or more seldom if there are many public peers.
 _MAX_HOST_COUNT, _HOST_LIFETIME_ROUNDS = 4, 64
 # The members of a running swarm reach a seed that has been replaced within this time.
 _DISCOVERY_ROUNDS = 4

@@ -23,6 +23,8 @@ class Addresses:
     # Otherwise: a public peer that is connected to it, and its punch port on its own network.
     rendezvous: str | None = None
     local: str | None = None
+    # Whether its NAT maps the punch port anew for each destination.
+    is_symmetric: bool = False
 
 
 @dataclass(frozen=True, slots=True)

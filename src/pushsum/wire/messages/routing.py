@@ -70,3 +70,5 @@ class Introduction:
     lan_address: str | None
     # For a relay of a chain, the peer ids from the initiator's to the one to which it passes this on.
     return_path: Annotated[tuple[int, ...], MaxLength(MAX_CHAIN_VISIT_COUNT - 1)] = ()
+    # `Addresses.is_symmetric` of the other end.
+    is_symmetric: bool = False

@@ -1,0 +1,85 @@
+"""K26: peers open only the connections that they need, and a silent neighbor delays no route."""
+
+from pushsum.base import tuning
+from pushsum.base.contacts import Contact
+from pushsum.testing.simulator.swarm_checks import wait_for_convergence
+from tests.protocol.support import (
+    create_swarm,
+    find_name,
+    get_connection,
+    get_node,
+    get_peer_id,
+    sum_counter,
+    wait_until,
+)
+from tests.protocol.test_seeds import SEEDS, add_phone
+
+
+def create_seeded_swarm(nat_kind, phone_count):
+    """Return a swarm whose seeds know each other."""
+    swarm = create_swarm("", marker_count=64, stripe_count=1)
+    for index, name in enumerate(SEEDS):
+        swarm.add_seed(name, SEEDS[:index])
+    for index in range(phone_count):
+        add_phone(swarm, f"phone{index}", nat_kind=nat_kind)
+    wait_for_convergence(swarm)
+    swarm.run_rounds(10)
+    return swarm
+
+
+def get_connections(swarm, name):
+    return get_node(swarm, name).overlay.connections
+
+
+def find_distant_pair(swarm):
+    """Return two phones that have no common neighbor, the first without a connection to the second's rendezvous."""
+    neighbor_ids = {name: {each.contact.peer_id for each in get_connections(swarm, name)} for name in swarm.devices}
+    return next(
+        (first, second)
+        for first in swarm.devices
+        for second in swarm.devices
+        if not neighbor_ids[first] & {get_peer_id(swarm, second), *neighbor_ids[second]}
+        and not get_connections(swarm, first).find_seed(get_connections(swarm, second).addresses.rendezvous)
+    )
+
+
+def connect_phones(swarm, first, second):
+    """Return the seconds that it takes."""
+    contact = Contact(get_peer_id(swarm, second), 0, None, get_connections(swarm, second).addresses.rendezvous)
+    started_at = swarm.scheduler.now
+    swarm.devices[first].call(lambda core, now: core.node.overlay.connections.connect(contact))
+    wait_until(swarm, lambda: get_connection(swarm, first, second), 1)
+    return swarm.scheduler.now - started_at
+
+
+def test_public_peers_seldom_dial():
+    swarm = create_seeded_swarm("none", 48)
+    dial_count = sum_counter(swarm, "dials")
+    swarm.run_rounds(12)
+    assert (sum_counter(swarm, "dials") - dial_count) / 48 / 12 < 0.7
+
+
+def test_a_punch_needs_no_connection_to_the_other_seed():
+    swarm = create_seeded_swarm("home", 40)
+    first, second = find_distant_pair(swarm)
+    assert connect_phones(swarm, first, second) < 1
+    assert not get_connection(swarm, first, second).is_relayed
+    assert not get_connections(swarm, first).find_seed(get_connections(swarm, second).addresses.rendezvous)
+
+
+def test_a_silent_neighbor_does_not_delay_a_punch(monkeypatch):
+    swarm = create_seeded_swarm("home", 40)
+    first, second = find_distant_pair(swarm)
+    monkeypatch.setattr(tuning, "SAMPLE_COUNT", 40)
+    swarm.devices[find_name(swarm, next(iter(get_connections(swarm, first))).contact.peer_id)].stop(is_power_lost=True)
+    assert connect_phones(swarm, first, second) < 1.5
+
+
+def test_a_punch_to_a_symmetric_nat_soon_turns_to_a_relay():
+    swarm = create_seeded_swarm("home", 40)
+    add_phone(swarm, "symmetric", nat_kind="symmetric")
+    swarm.run_rounds(8)
+    assert get_connections(swarm, "symmetric").addresses.is_symmetric
+    first = next(name for name in swarm.devices if not get_connection(swarm, name, "symmetric"))
+    assert connect_phones(swarm, first, "symmetric") < 2
+    assert get_connection(swarm, first, "symmetric").is_relayed
