@@ -118,11 +118,13 @@ def test_phones_reconnect_after_losing_every_connection_silently(nat_kind, injec
     assert assert_converges_to(swarm, 2.0) <= 8
 
 
-def test_keepalives_renew_mappings_that_are_shorter_than_a_round():
+def test_keepalives_renew_mappings_that_are_shorter_than_a_round(monkeypatch):
     def list_connections():
         connections = ((name, each) for name in swarm.devices for each in get_node(swarm, name).overlay.connections)
         return {(name, each.contact.peer_id, each.connection_id) for name, each in connections}
 
+    # An unused connection would be closed as idle. This way, keepalives alone must keep it working.
+    monkeypatch.setattr(tuning, "MIN_IDLE_TIMEOUT_S", 1e6)
     swarm = create_nat_swarm("home", 5, round_period_s=60.0, stripe_count=6)
     swarm.network.links = replace(swarm.network.links, mapping_lifetime_s=30.0)
     swarm.run_rounds(10)
