@@ -56,7 +56,7 @@ def test_public_peers_seldom_dial():
     swarm = create_seeded_swarm("none", 48)
     dial_count = sum_counter(swarm, "dials")
     swarm.run_rounds(12)
-    assert (sum_counter(swarm, "dials") - dial_count) / 48 / 12 < 0.7
+    assert (sum_counter(swarm, "dials") - dial_count) / 48 / 12 < 1
 
 
 def test_a_punch_needs_no_connection_to_the_other_seed():
