@@ -144,12 +144,14 @@ class ShareNode:
             self.metrics.schedule.reopen_window()
             self._restart_engine()
         self.metrics.advance(self.state.replica.peer_id, self.counters["bytes_sent"], lambda: self.is_current)
-        self.overlay.advance(avoids_relaying=self.run_state in HANDOVER_STATES or self.engine.is_slow)
+        self.overlay.advance(avoids_relaying=self.run_state in HANDOVER_STATES or self.engine.is_leaf)
         self.engine.advance(self.overlay.is_reachable, self.overlay.membership.referrals.swarm_stage is Stage.TRAINED)
         self.upgrade.advance(self.engine, is_leaving=self.run_state is RunState.LEAVING)
         self._resume_old_step()
         self._settle_steps()
         self._save_first_mix()
+        if self.engine.saved_link is not self.state.link:
+            self.writer.write_record(self.engine.saved_link)
         if any(metric_ids := (self.metrics.recorder.take_sent_ids(), self.metrics.recorder.take_covered_ids())):
             self.writer.write_record(MetricIdsSent(*metric_ids), sync=True)
         if self.engine.needs_new_id:
@@ -254,6 +256,7 @@ class ShareNode:
             may_be_moved=self.state.identity is not None and self.state.identity.is_stopped,
             is_confirmed=is_confirmed and not is_copy,
             activity=self._activity,
+            saved_link=self.state.link,
             metrics=self.metrics,
             is_name_revoked=self.documents.is_name_revoked,
         )

@@ -12,6 +12,7 @@ from pushsum.base.constraints import check_range
 from pushsum.base.contacts import SavedContacts
 from pushsum.base.receipts import Receipts
 from pushsum.base.saved_clock import SavedClock
+from pushsum.base.saved_link import SavedLink
 from pushsum.codec.generations import Generation
 from pushsum.errors import CorruptDataError
 from pushsum.metrics.recorder import MAX_COVERED_IDS_SIZE_BYTES, MAX_ENCODED_IDS_SIZE_BYTES
@@ -83,6 +84,7 @@ class ShareState:
     metric_ids: bytes = b""
     # And those of `take_covered_ids`.
     covered_metric_ids: bytes = b""
+    link: SavedLink = field(default_factory=SavedLink)
 
     @property
     def schema(self) -> TensorSchema:
@@ -226,6 +228,7 @@ ShareRecord = (
     | DownloadFinished
     | UpgradeChanged
     | MetricIdsSent
+    | SavedLink
 )
 
 
@@ -259,6 +262,8 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
             state.contacts = record
         case SavedClock():
             state.clock = record
+        case SavedLink():
+            state.link = record
         case DirectoryIdentity():
             state.identity = record
         case CopyDetected():

@@ -72,7 +72,7 @@ def build_status(node: ShareNode) -> Status:
         staleness_limit_rounds=node.settings.staleness_limit_rounds,
         is_current=node.is_current,
         is_stale=clock.is_stale,
-        is_leaf=engine.is_slow,
+        is_leaf=engine.is_leaf,
         parameter_count=state.schema.size,
         joined_weight=weight,
         weight=weight if state.replica.has_joined and not state.has_left else 0.0,

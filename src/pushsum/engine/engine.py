@@ -33,6 +33,7 @@ from pushsum.aggregation.author import compute_adoption, round_mass, seal_entry,
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.contacts import Contact
+from pushsum.base.saved_link import SavedLink
 from pushsum.base.weights import to_float
 from pushsum.codec.masking import MaskKeys
 from pushsum.engine.bodies import create_calls
@@ -106,6 +107,7 @@ class Engine:
         may_be_moved: bool = False,
         is_confirmed: bool = False,
         activity: Activity,
+        saved_link: SavedLink = SavedLink(),  # noqa: B008
         metrics: MetricsState | None = None,
         is_name_revoked: Callable[[str], bool] = lambda _: False,
     ) -> None:
@@ -138,7 +140,7 @@ class Engine:
         self._has_adopted, self._model_digest = False, state.compute_joined_digest()
         self._counted_sync_at = -math.inf
         self._first_contact = _FirstContact.PAST
-        self._pace = Pace(context)
+        self._pace = Pace(context, saved_link)
         self._neighbors = neighbors = Neighbors(context, list_contacts)
         self._joins = JoinGossip(context, neighbors, is_name_revoked)
         epochs = Epochs(context) if settings.mixing == "pairs" else None
@@ -146,7 +148,7 @@ class Engine:
         self._tasks = Tasks(context, epochs)
         self._activity = activity
         activity.follow_generation(state)
-        get_keys, link = cache(MaskKeys), Link(clock, lambda: self.is_slow)
+        get_keys, link = cache(MaskKeys), Link(context, lambda: self.is_leaf)
         self._stripes = [
             StripeInstance(context, neighbors, link, self._tasks, get_keys, self._activity, each.index)
             for each in state.stripes
@@ -201,6 +203,14 @@ class Engine:
     @property
     def is_slow(self) -> bool:
         return self._pace.is_slow or (self._mixer is not None and self._mixer.has_slow_link)
+
+    @property
+    def is_leaf(self) -> bool:
+        return self._pace.is_leaf or self.is_slow
+
+    @property
+    def saved_link(self) -> SavedLink:
+        return self._pace.saved_link
 
     @property
     def join_copy_count(self) -> int:
@@ -438,8 +448,7 @@ class Engine:
         self._joins.advance()
         failure_s, is_alone = context.connections.timeouts.failure_s, self.is_alone
         for stripe in self._stripes:
-            if download := stripe.replica.advance():
-                self._pace.record_download(*download)
+            stripe.replica.advance()
             stripe.tracker.advance(failure_s)
             stripe.uploader.remove_expired_uploads()
         self._joins.mark_branch_authors()
@@ -548,7 +557,6 @@ class Engine:
                 self._stripes[body.collection.stripe_index].uploader.handle_member_request(request, body.collection)
             case MassRequest():
                 if self._stripes[body.collection.stripe_index].uploader.handle_mass_request(request, body):
-                    self._pace.record_upload(request)
                     self._offers.record_upload()
             case PairInvitation() | PairHalves() | ProxyRequest():
                 if self._mixer is None:
@@ -571,7 +579,7 @@ class Engine:
     def _find_capability(self, is_reachable: bool) -> Capability:
         if self._handover.goal is not Goal.RUN or not self._context.state.has_joined:
             return Capability.UNAVAILABLE
-        if self.is_slow:
+        if self.is_leaf:
             return Capability.SLOW
         if not is_reachable:
             return Capability.RELAYED

@@ -1,57 +1,54 @@
-"""Whether this peer is slow. A slow peer uploads in batches of slow peers, and adds no sums for others."""
+"""Whether this peer is slow, by its timers and by the measured rate of its link. See journal/slow-links.md.
+
+A peer *is slow* if its rounds start late, or if its link needs much of a round for one model. It then uploads in
+batches of slow peers. It *is a leaf* also if its link could not carry a batch's uploads early in a round. A leaf adds no
+sums, owns no account, relays nothing, and serves only those that have no other source.
+"""
 
 import math
 
-from pushsum.overlay.clock import Clock
+from pushsum.base.saved_link import LinkLimit, SavedLink
 from pushsum.roster.context import Context
-from pushsum.rpc.calls import Request
-from pushsum.wire.messages.shares import CallBody
+from pushsum.rpc.link_meter import LinkMeter
 
-# A peer is slow if its driver starts rounds this many periods apart, or its transfers take that long.
+# A peer is slow if its driver starts rounds this many periods apart.
 _SLOW_ROUNDS = 2.5
-# One download of this length suffices if most partners answer late too.
-_VERY_SLOW_ROUNDS = 8
 # A peer is throttled if this many rounds in a row have each taken this many periods.
 _LATE_ROUND_COUNT, _LATE_ROUNDS = 6, 1.5
-_MAX_TIMED_UPLOAD_COUNT = 16
-_DURATION_RETENTION_ROUNDS = 16
-
-
-class _Durations:
-    """The last transfers in one direction with two partners. A single long one may be the partner's fault."""
-
-    def __init__(self, clock: Clock, min_count: int) -> None:
-        self._clock = clock
-        self._min_count = min_count
-        # By peer id, the start and the end.
-        self._times: dict[int, tuple[float, float]] = {}
-        self.shortest_s = 0.0
-
-    def record_transfer(self, peer_id: int, started_at: float) -> None:
-        now, cutoff = self._clock.now, started_at - _DURATION_RETENTION_ROUNDS * self._clock.period_s
-        others = [(key, times) for key, times in self._times.items() if key != peer_id and times[1] > cutoff]
-        self._times = dict([*others[-1:], (peer_id, (started_at, now))])
-        durations = [end - start for start, end in self._times.values()]
-        # Too few transfers cannot show that the link is slow, but they can confirm it.
-        self.shortest_s = min(durations if len(durations) >= self._min_count else [*durations, self.shortest_s])
+# The time for one payload from which a peer is a leaf. An aggregator takes about 10, and a tree has several levels.
+_LEAF_PAYLOAD_ROUNDS = 0.025
+# The time for the payloads of all stripes from which a peer is slow.
+_SLOW_MODEL_ROUNDS = 0.5
+# A leaf may have no transfer that would show a faster link, so a limit that none has confirmed for this long ends.
+_LIMIT_RETENTION_ROUNDS = 60
+_SAVE_INTERVAL_ROUNDS = 12
 
 
 class Pace:
-    def __init__(self, context: Context) -> None:
-        self._clock, self._requests = context.clock, context.connections.requests
+    def __init__(self, context: Context, saved: SavedLink) -> None:
+        self._clock, self._stripe_count = context.clock, len(context.state.stripes)
         self._round_started_at = context.clock.now
         # The last two intervals between rounds. A single long one was a pause.
         self._round_intervals_s = (math.inf, 0.0)
         self._late_round_count = 0
-        # Uploads in transit, each with its start.
-        self._uploads: list[tuple[Request[CallBody], float]] = []
-        self._upload_durations = _Durations(context.clock, 1)
-        self._download_durations = _Durations(context.clock, 2)
+        self._meters = context.calls.upload_meter, context.calls.download_meter
+        for meter, limit in zip(self._meters, (saved.upload, saved.download), strict=True):
+            if limit is not None:
+                confirmed_at = self._clock.now - limit.age_rounds * self._clock.period_s
+                meter.restore_limit(limit.bytes_per_s, limit.payload_size_bytes, confirmed_at)
+        # What the disk should hold, and when that was computed.
+        self.saved_link, self._saved_at = saved, self._clock.now
+        # The time that the slower direction needs for one payload, or 0 if neither has a limit.
+        self._payload_rounds = self._compute_payload_rounds()
+
+    @property
+    def is_leaf(self) -> bool:
+        return self._payload_rounds > _LEAF_PAYLOAD_ROUNDS or self.is_slow
 
     @property
     def is_slow(self) -> bool:
-        transfer_s = max(self._upload_durations.shortest_s, self._download_durations.shortest_s)
-        return max(min(self._round_intervals_s), transfer_s) > _SLOW_ROUNDS * self._clock.period_s
+        has_slow_link = self._stripe_count * self._payload_rounds > _SLOW_MODEL_ROUNDS
+        return has_slow_link or min(self._round_intervals_s) > _SLOW_ROUNDS * self._clock.period_s
 
     @property
     def is_throttled(self) -> bool:
@@ -64,19 +61,32 @@ class Pace:
         self._late_round_count = self._late_round_count + 1 if interval_s > _LATE_ROUNDS * self._clock.period_s else 0
         self._round_started_at = self._clock.now
 
-    def record_upload(self, request: Request[CallBody]) -> None:
-        self._uploads = [*self._uploads, (request, self._clock.now)][-_MAX_TIMED_UPLOAD_COUNT:]
-
-    def record_download(self, peer_id: int, duration_s: float) -> None:
-        self._download_durations.record_transfer(peer_id, self._clock.now - duration_s)
-        if duration_s > _VERY_SLOW_ROUNDS * self._clock.period_s and self._requests.overload_factor > 1:
-            self._download_durations.shortest_s = duration_s
-
     def advance(self) -> None:
+        clock = self._clock
         # A fast peer's driver starts a due round before each `advance`, so only a slow peer gets here without one.
-        if (waited_s := self._clock.now - self._round_started_at) > _SLOW_ROUNDS * self._clock.period_s:
+        if (waited_s := clock.now - self._round_started_at) > _SLOW_ROUNDS * clock.period_s:
             self._round_intervals_s = waited_s, waited_s
-        for request, started_at in self._uploads:
-            if request.is_delivered:
-                self._upload_durations.record_transfer(request.sender.peer_id, started_at)
-        self._uploads = [each for each in self._uploads if not (each[0].is_delivered or each[0].is_abandoned)]
+        if self._payload_rounds or any(each.limit for each in self._meters):
+            self._update_link()
+
+    def _update_link(self) -> None:
+        clock, upload, download = self._clock, *self._meters
+        # A link whose downloads have become fast is probably another network.
+        if self.saved_link.download is not None and download.limit is None:
+            upload.remove_limit()
+        for meter in self._meters:
+            if meter.limit and clock.now > meter.confirmed_at + _LIMIT_RETENTION_ROUNDS * clock.period_s:
+                meter.remove_limit()
+        previous = self.is_leaf, self.is_slow, self.saved_link.upload is None, self.saved_link.download is None
+        self._payload_rounds = self._compute_payload_rounds()
+        has_changed = previous != (self.is_leaf, self.is_slow, upload.limit is None, download.limit is None)
+        if has_changed or clock.now > self._saved_at + _SAVE_INTERVAL_ROUNDS * clock.period_s:
+            self.saved_link, self._saved_at = SavedLink(*map(self._build_limit, self._meters)), clock.now
+
+    def _compute_payload_rounds(self) -> float:
+        durations_s = (each.payload_size_bytes / each.limit for each in self._meters if each.limit)
+        return max(durations_s, default=0.0) / self._clock.period_s
+
+    def _build_limit(self, meter: LinkMeter) -> LinkLimit | None:
+        age_rounds = (self._clock.now - meter.confirmed_at) / self._clock.period_s
+        return None if meter.limit is None else LinkLimit(meter.limit, meter.payload_size_bytes, age_rounds)

@@ -97,6 +97,7 @@ _DESCRIPTIONS = {
     "shares_received": "Shares added.",
     "shares_refused": "Malformed shares and requests.",
     "shares_sent": "Shares sent, repetitions included.",
+    "sources_replaced": "Downloads that were slow, and continued from another neighbor.",
     "snapshots": "Snapshots of the state written.",
     "stale_steps_dropped": "Steps dropped because more step blocks than the staleness limit followed their base.",
     "stale_updates_refused": "Updates refused because their base was older than the staleness limit.",

@@ -9,6 +9,8 @@ from collections.abc import Callable
 
 from pushsum.base.limits import BoundedDict
 from pushsum.overlay.clock import Clock
+from pushsum.replication.slow_sources import SlowSources
+from pushsum.roster.context import Context
 from pushsum.rpc.calls import Request, RequestState
 from pushsum.wire.messages.shares import CallBody
 
@@ -113,6 +115,7 @@ class Downlink:
 class Link:
     """All stripes share one."""
 
-    def __init__(self, clock: Clock, is_slow: Callable[[], bool]) -> None:
-        self.uplink = Uplink(clock, is_slow)
-        self.downlink = Downlink(clock, is_slow)
+    def __init__(self, context: Context, is_slow: Callable[[], bool]) -> None:
+        self.uplink = Uplink(context.clock, is_slow)
+        self.downlink = Downlink(context.clock, is_slow)
+        self.slow_sources = SlowSources(context)

@@ -7,7 +7,7 @@ A new block, a night's backlog and the other side of a partition all arrive this
 
 import logging
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from itertools import islice
 from weakref import ref
 
@@ -46,8 +46,8 @@ from pushsum.wire.messages.shares import CallBody
 
 # The first and the longest pause before asking a busy neighbor again.
 _MIN_RETRY_ROUNDS, _MAX_RETRY_ROUNDS = 0.03, 0.25
-# A download from a slow neighbor pauses after this long, if a fast one is ahead too. It resumes where it was.
-_MAX_SLOW_SOURCE_ROUNDS = 1
+# A fast peer waits this long for a fast source that is busy, before it asks a slow one.
+_MAX_BUSY_WAIT_ROUNDS = 1
 _MAX_RELAY_DELAY_ROUNDS = 1.5
 _logger = logging.getLogger(__name__)
 
@@ -59,7 +59,7 @@ class Replica:
         self._stripe = context.state.stripes[stripe_index]
         self._server = ReplicaServer(context, link.uplink, stripe_index)
         self._rescuer = Rescuer(context, stripe_index)
-        self._downlink = link.downlink
+        self._downlink, self._slow_sources = link.downlink, link.slow_sources
         self._first_download = FirstDownload(context, neighbors, stripe_index)
         self._call: Call[CallBody] | None = None
         # The neighbors that are ahead, and the replica and the neighbors' revision for which that was computed.
@@ -72,8 +72,8 @@ class Replica:
         self._cached_models: list[PayloadReference] = []
         # What the callee had reported.
         self._requested = Version()
-        # The time and `Calls.received_bytes` at the request.
-        self._requested_at, self._requested_at_bytes = -math.inf, 0
+        # When the open download is next compared with other sources, and when the first of `_busy` refused.
+        self._review_at = self._refused_at = -math.inf
         # Whether the next request asks for whole accounts, because this peer's blocks are another branch.
         self._has_fork = False
         self.recency = Recency(context.clock, neighbors, stripe_index, self._find_unreached)
@@ -164,35 +164,24 @@ class Replica:
     def handle_request(self, request: Request[CallBody], body: CatchUpRequest) -> None:
         self._server.handle_request(request, body)
 
-    def advance(self) -> tuple[int, float] | None:
-        """If the download of one block with mass has just ended, return its source and its part of the time."""
-        download = None
+    def advance(self) -> None:
         self._server.advance()
         if (call := self._call) is not None and call.is_finished:
             self._end_call()
             self._handle_reply(call)
-            is_block = isinstance(call.reply, CatchUpReply) and not (call.reply.accounts or call.reply.branches)
-            if is_block and sum(len(data) > self._stripe.size // 4 for data in call.payloads) == 1:
-                size_bytes = sum(map(len, call.payloads))
-                total_bytes = max(size_bytes, self._context.calls.received_bytes - self._requested_at_bytes)
-                download = (
-                    call.contact.peer_id,
-                    (self._context.clock.now - self._requested_at) * size_bytes / total_bytes,
-                )
             self.recency.check_goals()
         self.recency.advance()
         self._rescuer.advance()
-        if self._compared != (
-            inputs := (ref(self.accounts), ref(self.progress), self._neighbors.revisions[self._stripe.index])
-        ):
-            self._compared = inputs
-            self._compare_versions()
+        if self._call is not None and self._context.clock.is_due(self._review_at):
+            self._review_source(self._call)
         if self._call is None:
+            inputs = ref(self.accounts), ref(self.progress), self._neighbors.revisions[self._stripe.index]
+            if self._compared != inputs:
+                self._compared, self._sources = inputs, self._list_sources()
             if (source := self._choose_source()) is None:
                 self._downlink.release(self._stripe.index)
             elif self._downlink.try_start(self._stripe.index, source.contact.peer_id):
                 self._request_blocks(source)
-        return download
 
     def _choose_source(self) -> Neighbor | None:
         if not self._sources:
@@ -201,29 +190,37 @@ class Replica:
         clock, get_connection = self._context.clock, self._context.connections.get_by_peer_id
         self._sources = [each for each in self._sources if get_connection(each.contact.peer_id) is each.connection]
         sources = self._first_download.select_sources(self._sources)
+        fast = [each for each in sources if not self._slow_sources.is_slow(each)]
+        if fast and self._busy and not self._downlink.is_slow():
+            sources = sources if clock.is_due(self._refused_at + _MAX_BUSY_WAIT_ROUNDS * clock.period_s) else fast
         ready = [each for each in sources if clock.is_due(self._busy.get(each.contact.peer_id, (-math.inf,))[0])]
         return max(ready, key=self._rank_source, default=None)
 
-    def _compare_versions(self) -> None:
-        index = self._stripe.index
-        versions = {each: each.versions[index] for each in self._neighbors.list_reporting() if index in each.versions}
-        if self._call is not None and not self._has_slow_source(self._call, versions):
+    def _list_sources(self) -> list[Neighbor]:
+        index, own = self._stripe.index, self.version
+        versions = ((each, each.versions.get(index, own)) for each in self._neighbors.list_reporting())
+        return [each for each, version in versions if version != own and self._find_unreached(version)]
+
+    def _review_source(self, call: Call[CallBody]) -> None:
+        """End a slow download if a fast neighbor is ahead too. The next one resumes where it was."""
+        clock, slow_sources, peer_id = self._context.clock, self._slow_sources, call.contact.peer_id
+        self._review_at = clock.now + slow_sources.review_interval_s
+        clock.schedule(self._review_at)
+        sources = self._list_sources()
+        others = self._first_download.select_sources([each for each in sources if each.contact.peer_id != peer_id])
+        if all(map(slow_sources.is_slow, others)):
             return
-        own = self.version
-        self._sources = [each for each, version in versions.items() if version != own and self._find_unreached(version)]
-        if self._call is not None and any(each.capability > Capability.SLOW for each in self._sources):
-            self._call.cancel()
+        has_reported_slow = any(
+            each.contact.peer_id == peer_id and each.capability is Capability.SLOW for each in sources
+        )
+        if slow_sources.should_replace(call, has_reported_slow=has_reported_slow):
+            call.cancel()
             self._end_call()
+            self._context.counters["sources_replaced"] += 1
 
     def _end_call(self) -> None:
         self._call = self._compared = None
         self._downlink.release(self._stripe.index)
-
-    def _has_slow_source(self, call: Call[CallBody], neighbors: Iterable[Neighbor]) -> bool:
-        clock = self._context.clock
-        return clock.now > self._requested_at + _MAX_SLOW_SOURCE_ROUNDS * clock.period_s and any(
-            each.capability is Capability.SLOW and each.contact.peer_id == call.contact.peer_id for each in neighbors
-        )
 
     def _find_unreached(self, version: Version) -> Version:
         rivals = self._context.state.rivals.get(self._stripe.index, {})
@@ -234,12 +231,13 @@ class Replica:
         )
 
     def _rank_source(self, neighbor: Neighbor) -> tuple[bool, bool, int, float]:
-        is_fast = neighbor.capability is not Capability.SLOW
+        is_fast = not self._slow_sources.is_slow(neighbor)
         download_count = self._downlink.count_downloads(neighbor.contact.peer_id)
         return is_fast, not neighbor.connection.is_relayed, -download_count, self._context.rng.random()
 
     def _request_blocks(self, source: Neighbor) -> None:
-        self._requested_at, self._requested_at_bytes = self._context.clock.now, self._context.calls.received_bytes
+        self._review_at = self._context.clock.now + self._slow_sources.review_interval_s
+        self._context.clock.schedule(self._review_at)
         self._requested = source.versions[self._stripe.index]
         missing = self._find_unreached(self._requested)
         if not self._requested.heads:
@@ -279,6 +277,7 @@ class Replica:
             clock, (_, pause_rounds) = self._context.clock, self._busy.get(call.contact.peer_id, (0.0, 0.0))
             pause_rounds = min(max(_MIN_RETRY_ROUNDS, 1.5 * pause_rounds), _MAX_RETRY_ROUNDS)
             pause_s = pause_rounds * clock.period_s * self._context.rng.uniform(0.5, 1.5)
+            self._refused_at = self._refused_at if self._busy else clock.now
             self._busy[call.contact.peer_id] = clock.now + pause_s, pause_rounds
             return
         self._busy.clear()

@@ -17,6 +17,7 @@ from pushsum.overlay.connection import Connection
 from pushsum.overlay.connections import Contact
 from pushsum.rpc.cache import ExpiringCache
 from pushsum.rpc.handles import B, Request, RequestState
+from pushsum.rpc.link_meter import Transfer
 from pushsum.rpc.payloads import Downloads, Fetch, PayloadStore
 from pushsum.rpc.transport import Transport
 from pushsum.wire.messages.calls import (
@@ -27,6 +28,7 @@ from pushsum.wire.messages.calls import (
     CallRequest,
     CallStatus,
     CallStatusCode,
+    DownloadReport,
 )
 
 _logger = logging.getLogger(__name__)
@@ -54,6 +56,9 @@ class _InboundCall(Generic[B]):
     poll_interval_ms: int
     # A reply with pinned payloads.
     reply: CallReply | None = None
+    # The upload of that reply, and how much of it the caller has reported.
+    upload: Transfer | None = None
+    delivered_bytes: int = 0
 
 
 class Callee(Generic[B]):
@@ -92,6 +97,7 @@ class Callee(Generic[B]):
         needs_reply = not (isinstance(message, CallPoll) and message.has_reply)
         if (entry := self._open.get(key)) is not None:
             entry.polled_at, entry.poll_interval_ms = self._transport.running_time, message.poll_interval_ms
+            self._record_report(entry, message.report if isinstance(message, CallPoll) else None)
             self._send_response(connection, entry.reply if entry.reply and needs_reply else pending)
         elif key in self._finished and (reply := self._replies.get(key)) is not None:
             self._send_response(connection, reply if needs_reply else pending)
@@ -109,6 +115,7 @@ class Callee(Generic[B]):
 
     def handle_release(self, connection: Connection, release: CallRelease) -> None:
         if (key := _build_key(connection, release.call_id)) in self._open:
+            self._record_report(self._open[key], release.report)
             self._release_call(key, is_delivered=release.is_delivered)
         # The request itself may still arrive, on a connection that has been replaced.
         self._finished.put(key, None)
@@ -138,6 +145,14 @@ class Callee(Generic[B]):
                 # `advance` runs last in a batch, so the request's owner needs another batch to see the expiry.
                 clock.schedule(clock.now)
 
+    def _record_report(self, entry: _InboundCall[B], report: DownloadReport | None) -> None:
+        if report is None or entry.reply is None or (upload := entry.upload) is None:
+            return
+        transport, entry.delivered_bytes = self._transport, report.received_bytes
+        if report.bytes_per_s and transport.connections.requests.uptime_s >= transport.clock.now - upload.started_at:
+            size_bytes = entry.reply.content.max_reference_size_bytes
+            transport.upload_meter.record_rate(upload, report.bytes_per_s, size_bytes, report.load)
+
     def _compute_expiry_s(self, entry: _InboundCall[B], failure_s: float) -> float:
         announced_s = min(entry.poll_interval_ms / 1000, tuning.MAX_MEASURED_TIMEOUT_S)
         return EXPIRY_INTERVALS * max(self._transport.clock.period_s, failure_s, announced_s) + failure_s
@@ -163,14 +178,17 @@ class Callee(Generic[B]):
         entry, connections, data = self._open[key], self._transport.connections, self._encode(body)
         try:
             self._store.check_outbound(payloads)
-            reply = CallReply(key.call_id, self._store.pin_content(data, payloads))
+            content = self._store.pin_content(data, payloads)
         except ValueError as error:
             # Another peer's request must not stop this one.
             _logger.error("Refused a call, whose %s is too large: %s", type(body).__name__, error)
             self._refuse_call(key)
             return RequestState.REFUSED
+        meter = self._transport.upload_meter
+        entry.upload = meter.start_transfer(key.peer_id) if content.references else None
+        reply = CallReply(key.call_id, content, meter.load if entry.upload else None)
         self._send_response(connections.get_by_contact(entry.sender), reply)
-        if reply.content.references:
+        if entry.upload is not None:
             entry.reply = reply
             return RequestState.ANSWERED
         self._close_call(key)
@@ -193,6 +211,8 @@ class Callee(Generic[B]):
             self._downloads.abort_fetch(entry.stage)
         if entry.reply is not None:
             self._store.unpin_content(entry.reply.content)
+        if entry.upload is not None:
+            self._transport.upload_meter.finish_transfer(entry.upload, entry.delivered_bytes)
         return entry
 
     def _send_response(self, connection: Connection | None, response: CallReply | CallStatus) -> None:

@@ -8,13 +8,14 @@ import math
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
 from functools import partial
-from typing import Generic
+from typing import Generic, NamedTuple
 
 from pushsum.base.limits import BoundedDict
 from pushsum.errors import ProtocolError
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.connections import Contact
 from pushsum.rpc.handles import B, Call, CallState
+from pushsum.rpc.link_meter import Transfer
 from pushsum.rpc.payloads import Downloads, Fetch, PayloadStore
 from pushsum.rpc.transport import Transport
 from pushsum.wire.messages.calls import (
@@ -26,6 +27,9 @@ from pushsum.wire.messages.calls import (
     CallRequest,
     CallStatus,
     CallStatusCode,
+    ChunkRequest,
+    DownloadReport,
+    LinkLoad,
 )
 
 MAX_OPEN_CALL_COUNT = 8192
@@ -37,6 +41,13 @@ _CALL = "call"
 _RELEASE = "call release"
 
 
+class Progress(NamedTuple):
+    duration_s: float
+    # An upper bound on the rate of the connection, and the time that the rest of the reply takes at that rate.
+    bytes_per_s: float
+    remaining_s: float
+
+
 @dataclass(slots=True)
 class _OutboundCall(Generic[B]):
     call_id: int
@@ -44,6 +55,7 @@ class _OutboundCall(Generic[B]):
     content: CallContent
     # When the call started or last had a connection. Earlier dial failures do not count.
     connected_at: float
+    started_at: float
     is_persistent: bool
     has_survived_failure: bool = False
     # The `Transport.running_time` since which there has been no connection.
@@ -52,6 +64,11 @@ class _OutboundCall(Generic[B]):
     connection: Connection | None = None
     sent_at: float = -math.inf
     reply_fetch: Fetch | None = None
+    # The callee's link at its reply, and the time from the request until then.
+    callee_load: LinkLoad | None = None
+    latency_s: float = 0.0
+    # Only if the callee downloads a part of `content`.
+    upload: Transfer | None = None
 
 
 class Caller(Generic[B]):
@@ -79,17 +96,30 @@ class Caller(Generic[B]):
         self._next_call_id += 1
         content = self._store.pin_content(self._encode(body), payloads)
         call: Call[B] = Call(contact, partial(self._cancel_call, call_id))
-        entry = self._open[call_id] = _OutboundCall(call_id, call, content, self._transport.clock.now, is_persistent)
+        now = self._transport.clock.now
+        entry = self._open[call_id] = _OutboundCall(call_id, call, content, now, now, is_persistent)
+        entry.upload = self._transport.upload_meter.start_transfer(contact.peer_id) if content.references else None
         if len(self._open) > MAX_OPEN_CALL_COUNT:
             self._fail_call(entry)
         else:
             self._advance_call(entry, self._transport.poll_interval_s)
         return call
 
+    def get_progress(self, call: Call[B]) -> Progress | None:
+        if (entry := next((each for each in self._open.values() if each.call is call), None)) is None:
+            return None
+        duration_s = self._transport.clock.now - entry.started_at
+        if (fetch := entry.reply_fetch) is None or fetch.transfer is None:
+            return Progress(duration_s, 0.0, math.inf)
+        bytes_per_s = self._compute_max_rate(fetch, fetch.transfer, 0.0)
+        remaining_bytes = sum(each.size_bytes for each in fetch.content.references) - fetch.received_bytes
+        return Progress(duration_s, bytes_per_s, remaining_bytes / bytes_per_s)
+
     def handle_reply(self, connection: Connection, reply: CallReply) -> None:
         entry = self._match_response(connection, reply.call_id)
         if entry is None or entry.reply_fetch is not None:
             return
+        entry.callee_load, entry.latency_s = reply.load, self._transport.clock.now - entry.started_at
         try:
             entry.reply_fetch = self._downloads.start_fetch(connection.contact, reply.content)
         except ProtocolError:
@@ -163,13 +193,37 @@ class Caller(Generic[B]):
         if is_poll:
             # A reply may be waiting on a full link, to which each poll would add another copy.
             is_reply_due = (_CALL, entry.call_id) in connection.requests
-            message = CallPoll(entry.call_id, interval_ms, has_reply=is_reply_due or entry.reply_fetch is not None)
+            has_reply = is_reply_due or entry.reply_fetch is not None
+            message = CallPoll(entry.call_id, interval_ms, has_reply, self._measure_download(entry))
         else:
             message = CallRequest(entry.call_id, interval_ms, entry.content)
             self._store.count_inline_bytes(entry.content)
         self._transport.send_request(connection, message, (_CALL, entry.call_id))
         entry.connection, entry.sent_at = connection, clock.now
         clock.schedule(clock.now + interval_s)
+
+    def _measure_download(self, entry: _OutboundCall[B]) -> DownloadReport | None:
+        """Give the rate of the reply's download to this peer's meter, and return it for the callee's."""
+        fetch, transport = entry.reply_fetch, self._transport
+        if fetch is None or (transfer := fetch.transfer) is None or entry.callee_load is None:
+            return None
+        now, meter, connection = transport.clock.now, transport.download_meter, entry.connection
+        # A relay, a new connection, a pause of this peer or the callee's silence says nothing about either link.
+        is_direct = connection is not None and not connection.is_relayed and connection.opened_at <= transfer.started_at
+        is_moving = not fetch.missing or (connection and connection.progressed_at > (transfer.started_at + now) / 2)
+        bytes_per_s = 0
+        if is_direct and is_moving and transport.connections.requests.uptime_s >= now - transfer.started_at:
+            bytes_per_s = math.ceil(self._compute_max_rate(fetch, transfer, entry.latency_s))
+            meter.record_rate(transfer, bytes_per_s, fetch.content.max_reference_size_bytes, entry.callee_load)
+        load = LinkLoad(meter.load.bytes_per_s, round(meter.count_partners(transfer)))
+        return DownloadReport(fetch.received_bytes, bytes_per_s, load)
+
+    def _compute_max_rate(self, fetch: Fetch, transfer: Transfer, latency_s: float) -> float:
+        """Return an upper bound on the rate from the source of `fetch`, whose next chunk may have nearly arrived."""
+        next_chunk_bytes = ChunkRequest(next(iter(fetch.missing)), 0).size_bytes if fetch.missing else 0
+        duration_s = self._transport.clock.now - transfer.started_at
+        # The latency of the reply may include work of the callee, so at most half of the time counts as that.
+        return (transfer.flow_byte_count + next_chunk_bytes) / max(duration_s - latency_s, duration_s / 2, 1e-3)
 
     def _match_response(self, connection: Connection, call_id: int) -> _OutboundCall[B] | None:
         """Complete the overlay request of `call_id`. Return the call if it is open and was sent to that peer."""
@@ -207,10 +261,14 @@ class Caller(Generic[B]):
     def _close_call(self, entry: _OutboundCall[B], *, needs_release: bool) -> None:
         del self._open[entry.call_id]
         self._store.unpin_content(entry.content)
+        if entry.upload is not None:
+            self._transport.upload_meter.finish_transfer(entry.upload, 0)
+        report = self._measure_download(entry)
         if entry.reply_fetch is not None:
             self._downloads.abort_fetch(entry.reply_fetch)
         if needs_release and entry.connection is not None:
-            self._send_release(entry.call.contact, CallRelease(entry.call_id, entry.call.state is CallState.ANSWERED))
+            is_delivered = entry.call.state is CallState.ANSWERED
+            self._send_release(entry.call.contact, CallRelease(entry.call_id, is_delivered, report))
 
     def _send_release(self, callee: Contact, release: CallRelease) -> None:
         """Send `release` if `callee` is connected. Otherwise the callee's request expires."""

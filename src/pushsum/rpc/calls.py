@@ -15,8 +15,9 @@ from pushsum.base.constraints import compile_check
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections, Contact
 from pushsum.rpc.callee import Callee
-from pushsum.rpc.caller import Caller
+from pushsum.rpc.caller import Caller, Progress
 from pushsum.rpc.handles import B, Call, CallState, Request, RequestState
+from pushsum.rpc.link_meter import LinkMeter
 from pushsum.rpc.payloads import Downloads, PayloadStore, compute_reference
 from pushsum.rpc.transport import Transport
 from pushsum.wire.messages import Message
@@ -60,7 +61,8 @@ class Calls(Generic[B]):
         `wrap_message` is applied to each outbound message, so that two instances can share `connections`. A body or a
         payload may also have up to `max_table_size_bytes`, for data that grows with the swarm's history.
         """
-        transport = Transport(clock, connections, counters, wrap_message)
+        self.upload_meter, self.download_meter = LinkMeter(clock), LinkMeter(clock)
+        transport = Transport(clock, connections, counters, self.upload_meter, self.download_meter, wrap_message)
         self._counters = counters
         self._own_peer_id = own_peer_id
         self._store = PayloadStore(transport, max_payload_size_bytes, max_table_size_bytes)
@@ -75,10 +77,9 @@ class Calls(Generic[B]):
         """The `clock.now` of the last received chunk, or -inf."""
         return self._downloads.progressed_at
 
-    @property
-    def received_bytes(self) -> int:
-        """The size of all received chunks."""
-        return self._downloads.received_bytes
+    def get_progress(self, call: Call[B]) -> Progress | None:
+        """Return how fast the reply to `call` is arriving, or None if the call is finished or local."""
+        return self._caller.get_progress(call)
 
     def start_call(
         self, contact: Contact, body: B, payloads: Sequence[bytes] = (), *, is_persistent: bool = False

@@ -1,7 +1,8 @@
 """Content-addressed payloads: `PayloadStore` serves them, and `Downloads` pulls them in chunks.
 
 A download belongs to a digest and not to a call, so every call that names the digest shares or resumes it. A chunk
-request has no timeout. It is repeated only when the overlay has found it lost, so a slow chunk is never sent twice.
+request has no timeout. It is repeated only when the overlay has found it lost, so a slow chunk is never sent twice
+by one source.
 """
 
 import math
@@ -16,6 +17,7 @@ from pushsum.errors import ProtocolError
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.connections import Contact
 from pushsum.rpc.cache import ExpiringCache
+from pushsum.rpc.link_meter import Transfer
 from pushsum.rpc.transport import Transport
 from pushsum.wire.messages.calls import (
     MAX_BODY_SIZE_BYTES,
@@ -136,6 +138,10 @@ class Fetch:
     missing: dict[PayloadReference, None] = field(default_factory=dict)
     missing_size_bytes: int = 0
     has_failed: bool = False
+    # None if nothing was missing at the start.
+    transfer: Transfer | None = None
+    # The size of the chunks that `source` has sent for it.
+    received_bytes: int = 0
 
     def list_parts(self) -> list[bytes]:
         """Return the encoded body and then the payloads. `missing` must be empty."""
@@ -172,9 +178,9 @@ class Downloads:
         self._suspended = ExpiringCache[PayloadReference, _Download](
             MAX_CACHED_PAYLOAD_COUNT, store.cache_capacity_bytes
         )
-        self._in_flight: dict[ChunkRequest, Connection] = {}
+        # A dict for its order.
+        self._in_flight: dict[tuple[Connection, ChunkRequest], None] = {}
         self.progressed_at = -math.inf
-        self.received_bytes = 0
         # Whether a fetch has started since the last `advance`.
         self.has_new_fetch = False
 
@@ -198,6 +204,7 @@ class Downloads:
             fetch.has_failed = True
         elif fetch.missing:
             self._fetches[fetch], self.has_new_fetch = None, True
+            fetch.transfer = self._transport.download_meter.start_transfer(source.peer_id)
             self._available_bytes -= added_bytes
             for reference in added:
                 self._active[reference] = self._suspended.pop(reference) or _Download()
@@ -209,7 +216,7 @@ class Downloads:
         """Fail `fetch` unless it has ended, and keep what it has received for a later fetch."""
         if fetch not in self._fetches:
             return
-        del self._fetches[fetch]
+        self._end_fetch(fetch)
         fetch.has_failed = True
         for reference, data in fetch.received.items():
             self._store.cache_payload(reference, data)
@@ -222,17 +229,19 @@ class Downloads:
 
     def handle_chunk(self, connection: Connection, reply: ChunkReply) -> None:
         """Store `reply` if it was requested on `connection`. Raise ProtocolError for a digest mismatch."""
-        request, reference = reply.request, reply.request.reference
-        if self._in_flight.get(request) is not connection:
+        request, reference, sender_id = reply.request, reply.request.reference, connection.contact.peer_id
+        if (connection, request) not in self._in_flight:
             return
-        del self._in_flight[request]
+        del self._in_flight[connection, request]
         self._transport.connections.complete_request(connection, request)
         if reply.data is None:
             self._abort_fetches_from(connection.contact, reference)
             return
         self.progressed_at = self._transport.clock.now
-        self.received_bytes += len(reply.data)
+        self._transport.download_meter.record_bytes(sender_id, len(reply.data))
         download = self._active.get(reference) or self._suspended.pop(reference) or _Download()
+        if fetch := next((each for each in download.fetches if each.source.peer_id == sender_id), None):
+            fetch.received_bytes += len(reply.data)
         download.add_chunk(request.index, reply.data)
         if download.first_missing_index < reference.chunk_count:
             if not download.fetches:
@@ -250,27 +259,33 @@ class Downloads:
         if not self._fetches and not self._in_flight:
             return
         used_bytes: Counter[Connection] = Counter()
-        for request, connection in list(self._in_flight.items()):
-            if request in connection.requests:
-                used_bytes[connection] += _compute_window_cost_bytes(request)
-            else:
-                del self._in_flight[request]
+        # The chunks that a source of an open fetch is sending. One that a former source owes is requested again.
+        expected: set[ChunkRequest] = set()
+        for connection, request in list(self._in_flight):
+            if request not in connection.requests:
+                del self._in_flight[connection, request]
+                continue
+            used_bytes[connection] += _compute_window_cost_bytes(request)
+            fetches = download.fetches if (download := self._active.get(request.reference)) else ()
+            if any(each.source.peer_id == connection.contact.peer_id for each in fetches):
+                expected.add(request)
         # Smallest first, so that a long download does not block the other calls on its connection.
         for fetch in sorted(self._fetches, key=lambda each: each.missing_size_bytes):
             if (source := self._transport.connections.get_by_contact(fetch.source)) is None:
                 continue
-            for request in self._iterate_unrequested_chunks(fetch):
+            for request in self._iterate_unrequested_chunks(fetch, expected):
                 used_bytes[source] += _compute_window_cost_bytes(request)
                 if used_bytes[source] > WINDOW_SIZE_BYTES:
                     break
-                self._in_flight[request] = source
+                self._in_flight[source, request] = None
+                expected.add(request)
                 self._transport.send_request(source, request, request)
 
-    def _iterate_unrequested_chunks(self, fetch: Fetch) -> Iterator[ChunkRequest]:
+    def _iterate_unrequested_chunks(self, fetch: Fetch, expected: set[ChunkRequest]) -> Iterator[ChunkRequest]:
         for reference in fetch.missing:
             download = self._active[reference]
             for index in range(download.first_missing_index, reference.chunk_count):
-                if index not in download.chunks and (request := ChunkRequest(reference, index)) not in self._in_flight:
+                if index not in download.chunks and (request := ChunkRequest(reference, index)) not in expected:
                     yield request
 
     def _complete_download(self, reference: PayloadReference, download: _Download, data: bytes) -> None:
@@ -283,7 +298,12 @@ class Downloads:
             fetch.missing_size_bytes -= reference.size_bytes
             fetch.received[reference] = data
             if not fetch.missing:
-                del self._fetches[fetch]
+                self._end_fetch(fetch)
+
+    def _end_fetch(self, fetch: Fetch) -> None:
+        del self._fetches[fetch]
+        assert fetch.transfer is not None, "an open fetch has a transfer"
+        self._transport.download_meter.finish_transfer(fetch.transfer, fetch.received_bytes)
 
     def _abort_fetches_from(self, source: Contact, reference: PayloadReference) -> None:
         if (download := self._active.get(reference)) is not None:

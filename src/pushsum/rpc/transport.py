@@ -6,6 +6,7 @@ from dataclasses import dataclass
 
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
+from pushsum.rpc.link_meter import LinkMeter
 from pushsum.wire.messages import Message
 from pushsum.wire.messages.calls import CallMessage
 
@@ -15,6 +16,8 @@ class Transport:
     clock: Clock
     connections: Connections
     counters: Counter[str]
+    upload_meter: LinkMeter
+    download_meter: LinkMeter
     wrap_message: Callable[[CallMessage], Message] = lambda message: message
 
     @property

@@ -56,11 +56,35 @@ class CallContent:
         return [part for part in self.parts if isinstance(part, PayloadReference)]
 
     @property
+    def max_reference_size_bytes(self) -> int:
+        return max((each.size_bytes for each in self.references), default=0)
+
+    @property
     def inline_size_bytes(self) -> int:
         return sum(len(part.data) for part in self.parts if isinstance(part, InlinePayload))
 
     def check_invariants(self) -> None:
         check_range("CallContent.inline_size_bytes", self.inline_size_bytes, 0, MAX_TOTAL_INLINE_SIZE_BYTES)
+
+
+@dataclass(frozen=True, slots=True)
+class LinkLoad:
+    """One direction of the sender's link (`rpc/link_meter.py`)."""
+
+    # The highest rate that it has recently carried, or 0 if it has measured none.
+    bytes_per_s: Annotated[int, Range(0, 2**53)]
+    # The peers that share it.
+    partner_count: Annotated[int, Range(1, 2**32)]
+
+
+@dataclass(frozen=True, slots=True)
+class DownloadReport:
+    """How the download of a reply has gone so far."""
+
+    received_bytes: Annotated[int, Range(0, 2**53)]
+    # An upper bound on the rate of its connection, or 0 if something other than the two links may have delayed it.
+    bytes_per_s: Annotated[int, Range(0, 2**53)]
+    load: LinkLoad
 
 
 @dataclass(frozen=True, slots=True)
@@ -74,6 +98,8 @@ class CallRequest:
 class CallReply:
     call_id: CallId
     content: CallContent
+    # Only if a part of `content` is downloaded in chunks.
+    load: LinkLoad | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +110,7 @@ class CallPoll:
     poll_interval_ms: PollIntervalMs
     # Also true while the response to the last request or poll is still on its way, since that may be the reply.
     has_reply: bool
+    report: DownloadReport | None = None
 
 
 class CallStatusCode(enum.Enum):
@@ -105,6 +132,7 @@ class CallRelease:
 
     call_id: CallId
     is_delivered: bool
+    report: DownloadReport | None = None
 
 
 @dataclass(frozen=True, slots=True)

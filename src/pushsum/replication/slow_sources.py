@@ -1,0 +1,55 @@
+"""Which neighbors this peer should not download from while a fast one can serve it. See journal/slow-links.md."""
+
+import math
+
+from pushsum.base.limits import BoundedDict
+from pushsum.roster.context import Context
+from pushsum.roster.neighbors import Neighbor
+from pushsum.rpc.calls import Call
+from pushsum.rpc.link_meter import SLOW_RATIO
+from pushsum.wire.messages.collections import Capability
+from pushsum.wire.messages.shares import CallBody
+
+# A download is reviewed at this interval, and is not replaced if it will end within one.
+_REVIEW_ROUNDS, _MIN_REVIEW_S = 0.25, 0.5
+# A peer that has not measured its own link tries another source after this time, which doubles with each attempt.
+_UNCOMPARED_ROUNDS = 1
+_RETENTION_ROUNDS = 30
+_MAX_SOURCE_COUNT = 64
+
+
+class SlowSources:
+    """All stripes share one. A source is slow by its own report, or because a download from it was."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        # By peer id, until when it counts as slow.
+        self._slow_until = BoundedDict[int, float](_MAX_SOURCE_COUNT)
+
+    @property
+    def review_interval_s(self) -> float:
+        interval_s = max(_REVIEW_ROUNDS * self._context.clock.period_s, _MIN_REVIEW_S)
+        return interval_s * self._context.connections.requests.overload_factor
+
+    def is_slow(self, neighbor: Neighbor) -> bool:
+        return neighbor.capability is Capability.SLOW or self._was_slow(neighbor.contact.peer_id)
+
+    def should_replace(self, call: Call[CallBody], *, has_reported_slow: bool) -> bool:
+        """Return whether another source would probably deliver the rest of the reply to `call` sooner."""
+        clock, calls, peer_id = self._context.clock, self._context.calls, call.contact.peer_id
+        progress = calls.get_progress(call)
+        if progress is None or progress.remaining_s < self.review_interval_s:
+            return False
+        if has_reported_slow or self._was_slow(peer_id):
+            return True
+        if (load := calls.download_meter.load).bytes_per_s:
+            is_slow = load.bytes_per_s >= SLOW_RATIO * progress.bytes_per_s * load.partner_count
+        else:
+            attempt_count = sum(map(self._was_slow, self._slow_until))
+            is_slow = progress.duration_s >= _UNCOMPARED_ROUNDS * 2**attempt_count * clock.period_s
+        if is_slow:
+            self._slow_until.put(peer_id, clock.now + _RETENTION_ROUNDS * clock.period_s)
+        return is_slow
+
+    def _was_slow(self, peer_id: int) -> bool:
+        return self._context.clock.now < self._slow_until.get(peer_id, -math.inf)
