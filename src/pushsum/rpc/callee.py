@@ -21,6 +21,7 @@ from pushsum.rpc.link_meter import Transfer
 from pushsum.rpc.payloads import Downloads, Fetch, PayloadStore
 from pushsum.rpc.transport import Transport
 from pushsum.wire.messages.calls import (
+    CallContent,
     CallPoll,
     CallRelease,
     CallReleaseReply,
@@ -29,6 +30,7 @@ from pushsum.wire.messages.calls import (
     CallStatus,
     CallStatusCode,
     DownloadReport,
+    LinkLoad,
 )
 
 _logger = logging.getLogger(__name__)
@@ -38,6 +40,7 @@ MAX_CACHED_REPLY_COUNT = 16384
 REPLY_CACHE_CAPACITY_BYTES = 64 * 2**20
 # A request expires after this many poll intervals without a poll, plus one failure timeout.
 EXPIRY_INTERVALS = 3
+_MIN_MEASURED_SIZE_BYTES = 2048
 
 
 class _CallKey(NamedTuple):
@@ -54,6 +57,7 @@ class _InboundCall(Generic[B]):
     # The `Transport.running_time` of the last request or poll, and the interval that it announced.
     polled_at: float
     poll_interval_ms: int
+    received_at: float
     # A reply with pinned payloads.
     reply: CallReply | None = None
     # The upload of that reply, and how much of it the caller has reported.
@@ -107,7 +111,8 @@ class Callee(Generic[B]):
             self._send_response(connection, CallStatus(key.call_id, CallStatusCode.UNKNOWN))
         else:
             fetch = self._downloads.start_fetch(connection.contact, message.content)
-            self._open[key] = _InboundCall(fetch.source, fetch, self._transport.running_time, message.poll_interval_ms)
+            polled_at, now = self._transport.running_time, self._transport.clock.now
+            self._open[key] = _InboundCall(fetch.source, fetch, polled_at, message.poll_interval_ms, now)
             if len(self._open) > MAX_OPEN_REQUEST_COUNT:
                 self._refuse_call(key)
             else:
@@ -184,9 +189,9 @@ class Callee(Generic[B]):
             _logger.error("Refused a call, whose %s is too large: %s", type(body).__name__, error)
             self._refuse_call(key)
             return RequestState.REFUSED
-        meter = self._transport.upload_meter
-        entry.upload = meter.start_transfer(key.peer_id) if content.references else None
-        reply = CallReply(key.call_id, content, meter.load if entry.upload else None)
+        entry.upload = self._transport.upload_meter.start_transfer(key.peer_id) if content.references else None
+        delay_ms = round(1000 * (self._transport.clock.now - entry.received_at))
+        reply = CallReply(key.call_id, content, self._find_load(content), delay_ms)
         self._send_response(connections.get_by_contact(entry.sender), reply)
         if entry.upload is not None:
             entry.reply = reply
@@ -195,6 +200,13 @@ class Callee(Generic[B]):
         expires_at = self._transport.clock.now + self._compute_expiry_s(entry, connections.timeouts.failure_s)
         self._replies.put(key, reply, reply.content.inline_size_bytes, expires_at)
         return RequestState.DELIVERED
+
+    def _find_load(self, content: CallContent) -> LinkLoad | None:
+        """Nobody reports the delivery of an inline reply, so the other direction may stand in for this one."""
+        if not content.references and content.inline_size_bytes < _MIN_MEASURED_SIZE_BYTES:
+            return None
+        load = self._transport.upload_meter.load
+        return load if load.bytes_per_s or content.references else self._transport.download_meter.load
 
     def _refuse_call(self, key: _CallKey) -> None:
         connection = self._transport.connections.get_by_contact(self._close_call(key).sender)

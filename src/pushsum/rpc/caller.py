@@ -64,7 +64,8 @@ class _OutboundCall(Generic[B]):
     connection: Connection | None = None
     sent_at: float = -math.inf
     reply_fetch: Fetch | None = None
-    # The callee's link at its reply, and the time from the request until then.
+    # When the request was sent, the callee's link at its reply, and the round trip of the two.
+    requested_at: float = -math.inf
     callee_load: LinkLoad | None = None
     latency_s: float = 0.0
     # Only if the callee downloads a part of `content`.
@@ -119,7 +120,10 @@ class Caller(Generic[B]):
         entry = self._match_response(connection, reply.call_id)
         if entry is None or entry.reply_fetch is not None:
             return
-        entry.callee_load, entry.latency_s = reply.load, self._transport.clock.now - entry.started_at
+        entry.callee_load = reply.load
+        entry.latency_s = max(0.0, self._transport.clock.now - entry.requested_at - reply.delay_ms / 1000)
+        if reply.load is not None and not reply.content.references:
+            self._measure_inline_reply(entry, reply.content.inline_size_bytes, reply.load)
         try:
             entry.reply_fetch = self._downloads.start_fetch(connection.contact, reply.content)
         except ProtocolError:
@@ -198,6 +202,7 @@ class Caller(Generic[B]):
         else:
             message = CallRequest(entry.call_id, interval_ms, entry.content)
             self._store.count_inline_bytes(entry.content)
+            entry.requested_at = clock.now
         self._transport.send_request(connection, message, (_CALL, entry.call_id))
         entry.connection, entry.sent_at = connection, clock.now
         clock.schedule(clock.now + interval_s)
@@ -208,21 +213,31 @@ class Caller(Generic[B]):
         if fetch is None or (transfer := fetch.transfer) is None or entry.callee_load is None:
             return None
         now, meter, connection = transport.clock.now, transport.download_meter, entry.connection
-        # A relay, a new connection, a pause of this peer or the callee's silence says nothing about either link.
-        is_direct = connection is not None and not connection.is_relayed and connection.opened_at <= transfer.started_at
         is_moving = not fetch.missing or (connection and connection.progressed_at > (transfer.started_at + now) / 2)
         bytes_per_s = 0
-        if is_direct and is_moving and transport.connections.requests.uptime_s >= now - transfer.started_at:
+        if is_moving and self._is_undisturbed(entry, transfer.started_at):
             bytes_per_s = math.ceil(self._compute_max_rate(fetch, transfer, entry.latency_s))
             meter.record_rate(transfer, bytes_per_s, fetch.content.max_reference_size_bytes, entry.callee_load)
         load = LinkLoad(meter.load.bytes_per_s, round(meter.count_partners(transfer)))
         return DownloadReport(fetch.received_bytes, bytes_per_s, load)
 
+    def _measure_inline_reply(self, entry: _OutboundCall[B], size_bytes: int, load: LinkLoad) -> None:
+        meter, peer_id = self._transport.download_meter, entry.call.contact.peer_id
+        meter.record_delivery(self._transport.clock.now - entry.latency_s, size_bytes)
+        if self._is_undisturbed(entry, entry.requested_at):
+            meter.record_inline_rate(peer_id, entry.latency_s, size_bytes, len(self._open), load)
+
+    def _is_undisturbed(self, entry: _OutboundCall[B], since: float) -> bool:
+        """Return whether only the two links count: no relay, new connection or pause of this peer has taken time."""
+        connection, uptime_s = entry.connection, self._transport.connections.requests.uptime_s
+        is_direct = connection is not None and not connection.is_relayed and connection.opened_at <= since
+        return is_direct and uptime_s >= self._transport.clock.now - since
+
     def _compute_max_rate(self, fetch: Fetch, transfer: Transfer, latency_s: float) -> float:
         """Return an upper bound on the rate from the source of `fetch`, whose next chunk may have nearly arrived."""
         next_chunk_bytes = ChunkRequest(next(iter(fetch.missing)), 0).size_bytes if fetch.missing else 0
         duration_s = self._transport.clock.now - transfer.started_at
-        # The latency of the reply may include work of the callee, so at most half of the time counts as that.
+        # The reply may have waited behind other chunks, so at most half of the time counts as its round trip.
         return (transfer.flow_byte_count + next_chunk_bytes) / max(duration_s - latency_s, duration_s / 2, 1e-3)
 
     def _match_response(self, connection: Connection, call_id: int) -> _OutboundCall[B] | None:

@@ -11,6 +11,7 @@ Each end tells the other its lower bound and its number of partners. A link has 
 capacity to spare, and were several times faster than both bounds. Equal links therefore have none, however slow.
 """
 
+import math
 import statistics
 from collections import deque
 from dataclasses import dataclass
@@ -24,10 +25,13 @@ _SPARE_RATIO = 2
 # A limited link is this many times slower than its partners' links.
 SLOW_RATIO = 3
 _DELIVERY_COUNT, _UPPER_BOUND_COUNT, _PAYLOAD_COUNT = 32, 3, 9
-# A bound contradicts or confirms a later one for this long.
+# A lower bound raises later upper bounds for this long, so that a short outage is not taken for a slow link.
 _RECENT_ROUNDS = 3
+# Later transfers replace the highest lower bound, or an upper bound, once it is this old.
+_RETENTION_ROUNDS = 16
 # A transfer that has the link for less time shows mostly the latency of its two ends.
-_MIN_DURATION_S = 0.2
+# An inline reply has no separate round trip, which could be subtracted.
+_MIN_DURATION_S, _MIN_INLINE_DURATION_S = 0.2, 1.0
 # A partner that has measured nothing yet counts as fast only beside a transfer that has the link for this long.
 _MIN_UNCOMPARED_ROUNDS = 1
 # A limit ends after this many transfers in a row that have not confirmed it.
@@ -72,6 +76,7 @@ class LinkMeter:
         # The integral of 1 / len(_flows) over time, up to `_updated_at`.
         self._exclusive_s, self._updated_at = 0.0, clock.now
         self._deliveries: deque[_Delivery] = deque(maxlen=_DELIVERY_COUNT)
+        self._fastest = _Delivery(clock.now, clock.now, 0, 0.0)
         # By peer id, the latest upper bounds, oldest first.
         self._upper_bounds: dict[int, float] = {}
         self._unconfirmed_count = 0
@@ -89,8 +94,8 @@ class LinkMeter:
     @property
     def load(self) -> LinkLoad:
         """What this peer tells a partner."""
-        bytes_per_s = max((each.bytes_per_s for each in self._deliveries), default=0.0)
-        return LinkLoad(int(self.limit or bytes_per_s), round(max(len(self._flows), self._last_partner_count)))
+        partner_count = round(max(len(self._flows), self._last_partner_count))
+        return LinkLoad(math.ceil(self.limit or self._fastest.bytes_per_s), partner_count)
 
     def restore_limit(self, bytes_per_s: float, payload_size_bytes: int, confirmed_at: float) -> None:
         self.limit, self.confirmed_at = bytes_per_s, confirmed_at
@@ -115,17 +120,21 @@ class LinkMeter:
         transfer.flow.transfer_count -= 1
         if not transfer.flow.transfer_count:
             del self._flows[transfer.peer_id]
-        if not delivered_bytes:
-            return
+        if delivered_bytes:
+            self.record_delivery(transfer.started_at, delivered_bytes)
+
+    def record_delivery(self, started_at: float, size_bytes: int) -> None:
+        """Note that `size_bytes` have crossed the link between `started_at` and now."""
         now, total_bytes, bytes_per_s = self._clock.now, 0, 0.0
-        for each in sorted(
-            [_Delivery(transfer.started_at, now, delivered_bytes, 0.0), *self._deliveries], reverse=True
-        ):
+        for each in sorted([_Delivery(started_at, now, size_bytes, 0.0), *self._deliveries], reverse=True):
             total_bytes += each.size_bytes
-            if each.started_at <= transfer.started_at:
+            if each.started_at <= started_at:
                 bytes_per_s = max(bytes_per_s, total_bytes / max(now - each.started_at, 1e-3))
-        self._deliveries.append(_Delivery(transfer.started_at, now, delivered_bytes, bytes_per_s))
-        if bytes_per_s > _SPARE_RATIO * max([self.limit or 0.0, *self._upper_bounds.values()]):
+        self._deliveries.append(delivery := _Delivery(started_at, now, size_bytes, bytes_per_s))
+        is_outdated = now > self._fastest.ended_at + _RETENTION_ROUNDS * self._clock.period_s
+        if is_outdated or bytes_per_s > self._fastest.bytes_per_s:
+            self._fastest = delivery
+        if bytes_per_s > _SPARE_RATIO * (self.limit or max(self._upper_bounds.values(), default=math.inf)):
             self.remove_limit()
 
     def count_partners(self, transfer: Transfer) -> float:
@@ -136,28 +145,44 @@ class LinkMeter:
 
     def record_rate(self, transfer: Transfer, bytes_per_s: float, payload_size_bytes: int, partner: LinkLoad) -> None:
         """Note that the connection of `transfer` has carried at most `bytes_per_s` since its start."""
-        clock = self._clock
-        self._payload_sizes.append(payload_size_bytes)
+        rate = bytes_per_s, self.count_partners(transfer)
+        self._record_upper_bound(transfer.peer_id, rate, payload_size_bytes, partner, _MIN_DURATION_S)
+
+    def record_inline_rate(
+        self, peer_id: int, duration_s: float, size_bytes: int, call_count: int, partner: LinkLoad
+    ) -> None:
+        """Note that an inline reply has taken `duration_s`, while up to `call_count` calls shared the link."""
+        rate = size_bytes / max(duration_s, 1e-3), call_count
+        self._record_upper_bound(peer_id, rate, size_bytes, partner, _MIN_INLINE_DURATION_S)
+
+    def _record_upper_bound(
+        self, peer_id: int, rate: tuple[float, float], size_bytes: int, partner: LinkLoad, min_duration_s: float
+    ) -> None:
+        """`rate` is that of one connection in bytes a second, and the number of those that shared the link."""
+        clock, (bytes_per_s, partner_count) = self._clock, rate
+        if size_bytes < min_duration_s * min(bytes_per_s, self.limit or math.inf):
+            return
         cutoff = clock.now - _RECENT_ROUNDS * clock.period_s
         recent_rates = [each.bytes_per_s for each in self._deliveries if each.ended_at > cutoff]
-        upper_bound = max([1.0, bytes_per_s * self.count_partners(transfer), *recent_rates])
-        duration_s = payload_size_bytes / upper_bound
+        upper_bound = max([1.0, bytes_per_s * partner_count, *recent_rates])
+        duration_s = size_bytes / upper_bound
         if partner.bytes_per_s:
             has_spare = partner.bytes_per_s >= _SPARE_RATIO * bytes_per_s * partner.partner_count
             is_limited = has_spare and partner.bytes_per_s >= SLOW_RATIO * upper_bound
         else:
             is_limited = duration_s >= _MIN_UNCOMPARED_ROUNDS * clock.period_s
-        if not is_limited or duration_s < _MIN_DURATION_S:
+        if not is_limited or duration_s < min_duration_s:
             self._unconfirmed_count += 1
             if self._unconfirmed_count >= _MAX_UNCONFIRMED_COUNT:
                 self.remove_limit()
             return
-        others = [each for each in self._upper_bounds.items() if each[0] != transfer.peer_id]
-        self._upper_bounds = dict([*others, (transfer.peer_id, upper_bound)][-_UPPER_BOUND_COUNT:])
+        is_outdated = clock.now > self.confirmed_at + _RETENTION_ROUNDS * clock.period_s
+        others = [each for each in self._upper_bounds.items() if each[0] != peer_id and not is_outdated]
+        self._upper_bounds = dict([*others, (peer_id, upper_bound)][-_UPPER_BOUND_COUNT:])
+        self._payload_sizes.append(size_bytes)
+        self._unconfirmed_count, self.confirmed_at = 0, clock.now
         if others or self.limit is not None:
             self.limit = statistics.median_high(self._upper_bounds.values())
-            self.confirmed_at = clock.now
-        self._unconfirmed_count = 0
 
     def _update_time(self) -> None:
         self._exclusive_s += (self._clock.now - self._updated_at) / max(1, len(self._flows))

@@ -98,8 +98,10 @@ class CallRequest:
 class CallReply:
     call_id: CallId
     content: CallContent
-    # Only if a part of `content` is downloaded in chunks.
+    # None if `content` is too small to measure a link.
     load: LinkLoad | None = None
+    # The time from the arrival of the request until this reply.
+    delay_ms: Annotated[int, Range(0, 2**53)] = 0
 
 
 @dataclass(frozen=True, slots=True)
