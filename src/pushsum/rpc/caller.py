@@ -19,6 +19,7 @@ from pushsum.rpc.link_meter import Transfer
 from pushsum.rpc.payloads import Downloads, Fetch, PayloadStore
 from pushsum.rpc.transport import Transport
 from pushsum.wire.messages.calls import (
+    MAX_INLINE_SIZE_BYTES,
     CallContent,
     CallPoll,
     CallRelease,
@@ -197,6 +198,8 @@ class Caller(Generic[B]):
         if is_poll:
             # A reply may be waiting on a full link, to which each poll would add another copy.
             is_reply_due = (_CALL, entry.call_id) in connection.requests
+            if is_reply_due and entry.reply_fetch is None:
+                self._measure_arriving_reply(entry, connection)
             has_reply = is_reply_due or entry.reply_fetch is not None
             message = CallPoll(entry.call_id, interval_ms, has_reply, self._measure_download(entry))
         else:
@@ -226,6 +229,15 @@ class Caller(Generic[B]):
         meter.record_delivery(self._transport.clock.now - entry.latency_s, size_bytes)
         if self._is_undisturbed(entry, entry.requested_at):
             meter.record_inline_rate(peer_id, entry.latency_s, size_bytes, len(self._open), load)
+
+    def _measure_arriving_reply(self, entry: _OutboundCall[B], connection: Connection) -> None:
+        """On a very slow link, an inline reply can be arriving for many rounds. Its size is not known until then."""
+        now, meter, peer_id = self._transport.clock.now, self._transport.download_meter, entry.call.contact.peer_id
+        cutoff = now - self._transport.clock.period_s / 2
+        is_arriving = connection.progressed_at > cutoff and not meter.has_transfer(peer_id)
+        if is_arriving and self._is_undisturbed(entry, entry.requested_at):
+            count = sum(each.progressed_at > cutoff for each in self._transport.connections)
+            meter.record_inline_rate(peer_id, now - entry.requested_at, MAX_INLINE_SIZE_BYTES, count, LinkLoad(0, 1))
 
     def _is_undisturbed(self, entry: _OutboundCall[B], since: float) -> bool:
         """Return whether only the two links count: no relay, new connection or pause of this peer has taken time."""

@@ -105,6 +105,9 @@ class LinkMeter:
         self.limit = None
         self._upper_bounds.clear()
 
+    def has_transfer(self, peer_id: int) -> bool:
+        return peer_id in self._flows
+
     def start_transfer(self, peer_id: int) -> Transfer:
         self._update_time()
         flow = self._flows.setdefault(peer_id, _Flow())
