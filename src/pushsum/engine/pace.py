@@ -1,8 +1,8 @@
 """Whether this peer is slow, by its timers and by the measured rate of its link. See journal/slow-links.md.
 
 A peer *is slow* if its rounds start late, or if its link needs much of a round for one model. It then uploads in
-batches of slow peers. It *is a leaf* also if its link could not carry a batch's uploads early in a round. A leaf adds no
-sums, owns no account, relays nothing, and serves only those that have no other source.
+batches of slow peers. It *is a leaf* also if its link could not carry a batch's uploads early in a round. A leaf adds
+no sums, owns no account, relays nothing, and serves only those that have no other source.
 """
 
 import math

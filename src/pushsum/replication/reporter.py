@@ -18,7 +18,7 @@ from pushsum.overlay.connections import Connection
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import REPORT_ROUNDS, Neighbor, Neighbors
-from pushsum.roster.owners import OwnerTracker
+from pushsum.roster.owners import OwnerRoute, OwnerTracker
 from pushsum.roster.renewals import ReportLog
 from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.reports import Heartbeat, NeighborReport, Profile, Renewal, ReplicaReport
@@ -28,6 +28,8 @@ _PROBE_ROUNDS = 2
 _IDLE_ROUNDS, _IDLE_REPORT_ROUNDS = 8, 24
 # A renewal waits this long for the heartbeats of other stripes.
 _RENEWAL_DELAY_ROUNDS = 0.03
+# A slow peer forwards a heartbeat this late, so that offers take a route through it only if there is no other.
+_SLOW_FORWARD_DELAY_ROUNDS = 0.15
 _check_report = compile_check(NeighborReport)
 
 
@@ -60,6 +62,9 @@ class Reporter:
         # Everything that the last reports were computed from.
         self._inputs: object = None
         self._probe_at = context.clock.now
+        # By stripe index, the route that this peer reports, and when a newer one replaces it.
+        self._routes: list[OwnerRoute | None] = [None] * len(trackers)
+        self._forward_times = [math.inf] * len(trackers)
         # When the waiting renewals are sent.
         self._renew_at = math.inf
         # The versions and owners of all stripes, and the time from which the peer is idle if they stay.
@@ -141,7 +146,7 @@ class Reporter:
         context, clock, linked = self._context, self._context.clock, self._neighbors.linked
         # Weak references, so that a stopped peer's model is freed without a garbage collection.
         replicas = [(ref(each.accounts), ref(each.progress), each.version.rival_ids) for each in self._replicas]
-        inputs = profile, linked, self._neighbors.list_partner_ids(), replicas, [each.route for each in self._trackers]
+        inputs = profile, linked, self._neighbors.list_partner_ids(), replicas, self._update_routes(profile)
         repeat_at = min((each.repeat_at for each in self._reported.values()), default=math.inf)
         if (
             inputs == self._inputs
@@ -199,6 +204,18 @@ class Reporter:
         for connection in self._take_probed_connections():
             send_report(connection, False, stripes)
 
+    def _update_routes(self, profile: Profile) -> list[OwnerRoute | None]:
+        clock, routes = self._context.clock, [each.route for each in self._trackers]
+        if profile.capability is Capability.SLOW and any(
+            each.capability > Capability.SLOW for each in self._neighbors.linked
+        ):
+            for index, (old, new) in enumerate(zip(self._routes, routes, strict=True)):
+                forward_at = min(self._forward_times[index], clock.now + _SLOW_FORWARD_DELAY_ROUNDS * clock.period_s)
+                is_held = _is_later_heartbeat(old, new, self._context.state.peer_id) and not clock.is_due(forward_at)
+                routes[index], self._forward_times[index] = (old, forward_at) if is_held else (new, math.inf)
+        self._routes = routes
+        return routes
+
     def _update_idle_time(self, stripes: list[ReplicaReport]) -> float:
         clock, content = (
             self._context.clock,
@@ -232,7 +249,7 @@ class Reporter:
         return list(filter(None, map(context.connections.get_by_peer_id, dict.fromkeys(peer_ids))))
 
     def _build_stripe_report(self, index: int) -> ReplicaReport:
-        route, version = self._trackers[index].route, self._replicas[index].version
+        route, version = self._routes[index], self._replicas[index].version
         if route is None:
             return ReplicaReport(index, version, None, 0.0)
         age_s, is_synced = (
@@ -240,6 +257,13 @@ class Reporter:
             self._replicas[index].synced_at is not None and not self._replicas[index].recency.is_behind,
         )
         return ReplicaReport(index, version, route.heartbeat, age_s, is_synced)
+
+
+def _is_later_heartbeat(old: OwnerRoute | None, new: OwnerRoute | None, own_id: int) -> bool:
+    """Return whether `new` is a later heartbeat of the account of `old`, from another peer."""
+    if old is None or new is None or new is old:
+        return False
+    return new.next_hop_id != own_id and new.heartbeat.account_id == old.heartbeat.account_id
 
 
 def _is_unreported(stripe: ReplicaReport, reported: _Reported, neighbor: Neighbor) -> bool:

@@ -1,0 +1,125 @@
+"""Peers whose links are slow while their timers are normal."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from pushsum.storage.store import SnapshotPolicy
+from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
+from pushsum.testing.simulator.scheduler import Scheduler
+from pushsum.testing.simulator.step_latency import TrainingRun
+from pushsum.testing.simulator.swarm import Swarm
+from tests.protocol.support import get_node, wait_until
+
+PARAMETER_COUNT = 4096
+
+
+def start_training(peer_count, full_parameter_count=1_000_000):
+    """One model takes 1.3 rounds of a link that is 10 times slower than the others."""
+    config = ConvergenceConfig(peer_count, PARAMETER_COUNT, full_parameter_count=full_parameter_count, warmup_rounds=8)
+    return TrainingRun(create_swarm(config))
+
+
+def set_link(swarm, name, slowdown):
+    swarm.network.hosts[name].bytes_per_s = swarm.config.links.bytes_per_s / slowdown
+
+
+def list_leaves(swarm):
+    return [device.name for device in swarm.list_running() if device.get_status().is_leaf]
+
+
+def measure_step_rate(run, names, round_count):
+    clients = [run.swarm.devices[name].history.client for name in names]
+    start_count = sum(each.update_count for each in clients)
+    run.run_rounds(round_count)
+    return (sum(each.update_count for each in clients) - start_count) / len(clients) / round_count
+
+
+def test_only_the_slow_links_are_leaves_until_they_are_fast_again():
+    run, slow_names = start_training(12), ["host4", "host9"]
+    swarm = run.swarm
+    for name in slow_names:
+        set_link(swarm, name, 10)
+    for _ in range(10):
+        run.run_rounds(1)
+        assert set(list_leaves(swarm)) <= set(slow_names)
+    assert list_leaves(swarm) == slow_names
+    assert measure_step_rate(run, swarm.devices.keys() - slow_names, 8) >= 0.9
+    for name in slow_names:
+        set_link(swarm, name, 1)
+    run.run_rounds(4)
+    assert list_leaves(swarm) == []
+
+
+def test_equal_slow_links_have_no_leaf_and_keep_training():
+    run = start_training(8)
+    for name in run.swarm.devices:
+        set_link(run.swarm, name, 10)
+    assert measure_step_rate(run, run.swarm.devices, 48) >= 0.1
+    assert list_leaves(run.swarm) == []
+
+
+def test_a_link_that_only_cannot_aggregate_keeps_its_steps_in_the_fast_batches():
+    run = start_training(12, 200_000)
+    set_link(run.swarm, "host4", 10)
+    run.run_rounds(10)
+    assert list_leaves(run.swarm) == ["host4"] and not get_node(run.swarm, "host4").engine.is_slow
+    assert measure_step_rate(run, ["host4"], 8) >= 0.9
+
+
+def test_no_offer_takes_a_route_through_a_leaf():
+    run = start_training(12, 200_000)
+    swarm = run.swarm
+    set_link(swarm, "host0", 10)
+    run.run_rounds(12)
+    assert list_leaves(swarm) == ["host0"]
+    leaf_id = get_node(swarm, "host0").state.replica.peer_id
+    for _ in range(8):
+        run.run_rounds(0.5)
+        stripes = [each for name in swarm.devices for each in get_node(swarm, name).engine._stripes]
+        assert leaf_id not in {each.tracker.route.next_hop_id for each in stripes}
+
+
+@pytest.fixture
+def idle_swarm():
+    """Peers with disks. The last three have slept through an update."""
+    model = create_swarm(ConvergenceConfig(1, PARAMETER_COUNT, warmup_rounds=0))
+    swarm = Swarm(replace(model.config, snapshot_policy=SnapshotPolicy()), model.workload, Scheduler())
+    for name in "abcdxyz":
+        swarm.add_host(name, [each for each in "abcd" if each in swarm.hosts])
+        swarm.add_peer(name, model=model.workload.get_model(0), weight=1.0)
+    swarm.run_rounds(20)
+    for name in "xyz":
+        swarm.devices[name].close()
+    delta = swarm.schema.split(np.random.default_rng(0).normal(size=swarm.schema.size))
+    swarm.submit_update("a", delta, as_step=True)
+    swarm.run_rounds(20)
+    return swarm
+
+
+def catch_up(swarm, name, max_rounds):
+    """Start the peer `name` so that "d" is the first to answer it."""
+    device, others = swarm.devices[name], [swarm.devices[each] for each in "abc"]
+    for each in others:
+        each.pause()
+    device.start()
+    swarm.run_rounds(0.1)
+    for each in others:
+        each.resume()
+    wait_until(swarm, lambda: device.node.core.node.is_current, max_rounds)
+    device.close()
+
+
+def test_a_returning_peer_leaves_a_slow_source_which_remembers_that_it_is_slow(idle_swarm):
+    swarm = idle_swarm
+    set_link(swarm, "d", 300)
+    for name in "xyz":
+        catch_up(swarm, name, 3)
+    assert list_leaves(swarm) == ["d"]
+    swarm.devices["d"].close()
+    swarm.devices["d"].start()
+    assert list_leaves(swarm) == ["d"]
+    set_link(swarm, "d", 1)
+    swarm.run_rounds(62)
+    assert list_leaves(swarm) == []
