@@ -12,7 +12,10 @@ directory may return. If the old side has trained too, its model is a sum of ste
 
 **What changed.** The receipts of such a directory have `is_scale_exact=False`, and never become final. Its updates that it had not sent count whole.
 
-That holds only if the old side has no steps. If it submits both kinds without a `Trainer`, its receipts become final and exact. In two rollouts on real processes under kills and pauses, its plain updates then counted 0.6 to 1.6 times,
+That held only if the old side had no steps, and the directory a newer model. Otherwise its receipts became final and exact. In two rollouts on real processes under kills and pauses, its plain updates then counted 0.6 to 1.6 times,
 also some from before the first upgrade, which the first upgraded directories held unevenly. In pairs, the last four updates of a directory with an older model than its partner's did not count at all.
 
-**Test.** `test_plain_updates_of_the_old_side_count_whole_after_the_new_side_has_trained` is expected to fail.
+The migration had doubted only the updates that 0.4 had not published, and in pairs only the last. But a published plain update, or any update in pairs, is spread unevenly over the directories, and one directory's model replaces them all.
+It now doubts all of those. The doubt applies if the swarm has trained when the directory upgrades, or as soon as an old model is installed. So a receipt can stop being final during a rollout.
+
+**Test.** `test_an_older_directory_has_no_final_receipt_once_the_new_side_has_trained` and `test_a_plain_update_is_not_final_once_an_old_model_has_replaced_its_mass`. `test_plain_updates_of_the_old_side_count_whole_after_the_new_side_has_trained` is expected to fail.

@@ -144,6 +144,27 @@ def test_a_step_that_an_old_owner_had_not_published_has_no_exact_scale():
     assert device.call(lambda core, now: core.has_mixed(receipt.update_index, now))
 
 
+def list_old_receipts(rollout, name):
+    receipts = list(map(rollout.swarm.devices[name].get_receipt, rollout.update_ids[name]))
+    assert receipts
+    return receipts
+
+
+@pytest.mark.parametrize(("seed", "early_names", "late_name"), [(17, "bf", "g"), (92, "ad", "b")])
+def test_an_older_directory_has_no_final_receipt_once_the_new_side_has_trained(seed, early_names, late_name):
+    """Its mass no longer counts, and the directories that have upgraded may have any part of its updates."""
+    rollout = start_rollout(seed, early_names)
+    submit_step(rollout, early_names[0])
+    rollout.wait_for_agreement()
+    upgrade_peers(rollout, late_name)
+    assert not any(each.is_final or each.is_scale_exact for each in list_old_receipts(rollout, late_name))
+
+
+def test_a_plain_update_is_not_final_once_an_old_model_has_replaced_its_mass():
+    rollout = start_rollout(61, "abf")
+    assert not any(each.is_final or each.is_scale_exact for each in list_old_receipts(rollout, "a"))
+
+
 def test_a_backup_that_first_meets_only_a_new_peer_takes_back_no_weight():
     rollout = Rollout(DIRECTORY / "1d0bd08-17.txz")
     swarm, key = rollout.swarm, next(each for each in rollout.disks if each.endswith("backup"))

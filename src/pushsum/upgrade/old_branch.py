@@ -143,6 +143,10 @@ def build_branch_record(progress: Progress, stripe_index: int, values: Array, ol
     return BranchInstalled(stripe_index, BranchHeader(BranchHead(OLD_CHAIN_ID, height, 0), totals, Manifest()), data)
 
 
+def has_old_branch(stripes: Sequence[Progress]) -> bool:
+    return any(OLD_CHAIN_ID in branch.header.totals for each in stripes for branch in each.branches.values())
+
+
 def count_later_steps(stripes: Sequence[Progress], training: Training | None, delta: Array) -> float:
     """Return about how many rounds of steps the swarm has published since the base of the old step `delta`."""
     heights = (each.merged.header.totals.get(OLD_CHAIN_ID, ChainTotal()).height for each in stripes if each.merged)

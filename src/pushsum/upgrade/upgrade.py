@@ -30,7 +30,7 @@ from pushsum.overlay.effects import Archive
 from pushsum.serialization import DecodeError
 from pushsum.upgrade import verdicts
 from pushsum.upgrade.notice_gossip import NoticeGossip
-from pushsum.upgrade.old_branch import build_branch_record, count_later_steps, describe_old_side
+from pushsum.upgrade.old_branch import build_branch_record, count_later_steps, describe_old_side, has_old_branch
 from pushsum.upgrade.state import (
     ESTIMATE_BLOB_NAME,
     JOIN_LABEL,
@@ -130,8 +130,12 @@ class Upgrade:
 
     def is_update_unknown(self, update_index: int) -> bool:
         """Return whether no disk will ever show that all of that update counts."""
-        indexes = self._state.directory.unknown_indexes if self._state.directory else None
-        return indexes is not None and indexes[0] <= update_index <= indexes[1]
+        if (directory := self._state.directory) is None:
+            return False
+        # An old model replaces the mass of the directories that have upgraded before it, too.
+        is_replaced = has_old_branch(self._disk.replica.progress)
+        ranges = directory.unknown_indexes, directory.unconfirmed_indexes if is_replaced else None
+        return any(first <= update_index <= last for first, last in filter(None, ranges))
 
     def find_handover_blocker(self, *, is_leaving: bool) -> str | None:
         if (directory := self._state.directory) is not None:

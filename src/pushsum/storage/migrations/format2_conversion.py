@@ -9,7 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from pushsum.accounts.author_log import IndexRange
+from pushsum.accounts.author_log import IndexRange, unite_ranges
 from pushsum.accounts.joins import Join, JoinId
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.state import create_state as create_replica
@@ -164,6 +164,9 @@ def _convert_unpublished_updates(old: State, state: ShareState, blobs: BlobEncod
     # Pairs has no publications.
     is_unpublished = bool(holding.private_stripe_bits or old.training.pending_norm)
     first_index = directory.published_count + 1 if publications else count + 1 - is_unpublished
+    # Only a trainer's published steps are in every later model. Other mass is spread unevenly over the directories.
+    if first_index > 1 and (not publications or not _is_trainer(old) or old.rebases.has_plain_updates):
+        directory.unconfirmed_indexes = 1, min(first_index - 1, count)
     if not 0 < first_index <= count:
         return
     unsent = {index: mass for index, mass in holding.pending.items() if holding.private_stripe_bits >> index & 1}
@@ -181,7 +184,7 @@ def _convert_unpublished_updates(old: State, state: ShareState, blobs: BlobEncod
         state.receipts.recent[receipt.update_id] = replace(receipt, is_scale_exact=False)
     is_kept = first_index == count if directory.step else _find_plain_updates(old) is not None
     if was_sent or not is_kept:
-        directory.unconfirmed_indexes = first_index, count
+        directory.unconfirmed_indexes = unite_ranges([directory.unconfirmed_indexes, (first_index, count)])
 
 
 def _restore_negative_zeros(old: State, replica: ReplicaState) -> Array:
