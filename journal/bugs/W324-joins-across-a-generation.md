@@ -19,9 +19,13 @@ where one entry brings its weight together with the adopted mass. Until then it 
 
 **Cost.** One record and one sync at a peer's first contact. A newcomer that meets only peers that have yet to switch is a member of their generation, and divides the next one's updates as they do.
 
-**Still open.** The fault search found this case, which the fix has added. A directory is copied before it has met any peer. The copy shares the join, and the original first meets the swarm in a later generation.
+**A regression.** The fault search found this case, which the fix has added. A directory is copied before it has met any peer. The copy shares the join, and the original first meets the swarm in a later generation.
 Its weight then divides that generation's plain updates twice. The original cannot know of the copy before it has the map of joins, and it might never get that from behind a partition.
 Treating every restarted peer's join as shared would bring the dilution back for a first download that is interrupted, which is far more common. See `test_a_copy_of_an_unshared_join_adds_no_weight`.
 
 **Narrowed.** The fault search also found the weight doubled when the copy had met nobody either, since the two rows of the join never merged. A merge now keeps the later generation,
-so the open case needs an account that has already carried the weight. See `test_a_copy_from_before_a_generation_does_not_double_the_weight_of_a_peer_that_had_met_nobody`.
+so that case needs an account that has already carried the weight. See `test_a_copy_from_before_a_generation_does_not_double_the_weight_of_a_peer_that_had_met_nobody`.
+
+**Fixed for downloads.** The original needs no map of its own. Each peer that serves it a piece of the generation says whether its map has the original's join in an earlier generation. If any does, the original does not join again.
+
+**Still open.** The original gets the generation from a file, or only from peers that lack the copy's join, and an account has carried that weight. That is the failing case of the test.

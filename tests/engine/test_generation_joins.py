@@ -86,7 +86,6 @@ def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(i
     assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(6)
 
 
-@expect_failure("W324: the original cannot know that its copy has shared the join")
 def test_a_copy_of_an_unshared_join_adds_no_weight():
     swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
     swarm.add_host("original", ["a"])

@@ -18,6 +18,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 
+from pushsum.accounts.records import JoinSharingChanged
 from pushsum.base import tuning
 from pushsum.base.arrays import Array, Buffer
 from pushsum.base.contacts import Contact
@@ -207,12 +208,13 @@ class ModelExchange(OverlayComponent):
         body, blob_name = request.body, None
         if isinstance(body, PieceRequest) and len(self._uploads) < tuning.MAX_PIECE_UPLOAD_COUNT:
             blob_name = self._writer.state.list_piece_blobs().get((body.generation_number, body.piece_index))
-        if blob_name is None:
+        if blob_name is None or not isinstance(body, PieceRequest):
             request.refuse()
             return
         data = bytes(self._writer.archive.load_blob(blob_name))
         self._counters["generation_bytes_sent"] += len(data)
-        request.send_reply(PieceReply(), [data])
+        join = self._writer.state.replica.joins.find_by_peer_id(request.sender.peer_id)
+        request.send_reply(PieceReply(join is not None and join.generation_number < body.generation_number), [data])
         self._uploads.append(request)
 
     def _collect_pieces(self, download: Download) -> None:
@@ -225,6 +227,9 @@ class ModelExchange(OverlayComponent):
             del self._downloads[index]
             connection = self._connections.get_by_contact(call.contact)
             if len(call.payloads) == 1 and generation.is_valid_piece(index, call.payloads[0]):
+                # A copy of this directory has shared the join, so a switch must not add its weight again.
+                if call.reply == PieceReply(has_earlier_join=True) and not self._writer.state.replica.is_join_shared:
+                    self._writer.write_replica_record(JoinSharingChanged(True), sync=True)
                 self._save_piece(download, index, call.payloads[0])
                 if connection is not None and not connection.has_budget:
                     self._unbudgeted_piece_at = self._clock.now

@@ -48,6 +48,9 @@ class PieceRequest:
 class PieceReply:
     """Its one payload is the piece."""
 
+    # Whether the sender's map has the caller's join in an earlier generation than the piece's.
+    has_earlier_join: bool = False
+
 
 PieceBody = PieceRequest | PieceReply
 
