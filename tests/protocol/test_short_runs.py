@@ -157,13 +157,26 @@ def test_an_offline_update_becomes_final_although_an_earlier_owner_was_uninstall
     assert_converges_to(swarm, 2.0)
 
 
-def test_the_offline_update_of_an_overdue_peer_is_final_at_once():
+@pytest.mark.parametrize("has_silent_account", [False, True])
+def test_the_offline_update_of_an_overdue_peer_is_final_at_once_or_in_a_run_after_the_wait(has_silent_account):
+    """If "b" were a restored snapshot, its original could have sent the update to the account of "a"."""
     swarm = create_sleeping_swarm()
-    swarm.destroy_disk("a")
+    if has_silent_account:
+        swarm.destroy_disk("a")
     start_peers(swarm, "bc")
     swarm.run_rounds(5)
     stop_peers(swarm, "bc")
     swarm.run_rounds(MAX_WAIT_ROUNDS)
+    if not has_silent_account:
+        run_pair(swarm)
+        assert run_pair(swarm) == 1
     receipt = save_offline_update(swarm, "b")
-    start_peers(swarm, "bc")
+    start_peers(swarm, names := "bc" if has_silent_account else "ab")
+    if has_silent_account:
+        wait_until(swarm, lambda: is_published(swarm.devices["b"], receipt))
+        swarm.run_rounds(3)
+        assert not is_final(swarm, "b", receipt)
+        stop_peers(swarm, "b")
+        swarm.run_rounds(MAX_WAIT_ROUNDS)
+        start_peers(swarm, "b")
     wait_until(swarm, lambda: is_final(swarm, "b", receipt))
