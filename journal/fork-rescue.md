@@ -7,9 +7,10 @@ sum at the fork point, so only one can count. The other's updates were lost, who
 
 ## What is possible
 
-Let the sides be `F + A` and `F + B`, with disjoint `A` and `B`. The merge needs `F`: for any `D`, the history `F + D`, `A - D`, `B - D` leaves the same two sums and manifests, and has another total. Only a disk that resumed from `F` has it.
+Let the sides be `F + A` and `F + B`, with disjoint `A` and `B`. The merge needs `F`: for any `D`, the history `F + D`, `A - D`, `B - D` leaves the same two sums and manifests, and has another total. Every peer that catches up with the restored disk has it for a moment, as does one that receives the resumed account.
+Only the restored disk keeps it, or its successor after a `leave`.
 
-- If that disk is destroyed, or has dropped `F`, no rule can rescue. It cannot know which start followed a restore, so an exact rule keeps a sum for every start.
+- If no disk has kept `F`, no rule can rescue. A disk cannot know which start followed a restore, so an exact rule keeps a sum for every start.
 - If an entry is final on both sides, its mass is part of the overlap. Only its author had that, and has dropped it.
 - From the heal until the owner has run, one side's entries are missing, or `F` would count twice.
 
@@ -46,4 +47,4 @@ In both losses the restored owner had restarted again, and replaced its sums.
 
 ## Cost
 
-A peer that has resumed accounts keeps one coded copy of them, in memory and in its snapshots, until it next does so. A rescue leaves one sum of a stripe on every disk until the next generation, and so does a rival that nobody can rescue.
+A peer that has resumed accounts keeps one coded copy of them, in memory and in its snapshots, until it next does so. A leaver sends that to its successor, which keeps it until it inherits another. A rescue leaves one sum of a stripe on every disk until the next generation, and so does a rival that nobody can rescue.

@@ -41,7 +41,8 @@ MEMBER_NAMES = {
         StepBlockReplicated BranchInstalled JoinRounded AdoptionAdded StepLent RemainderSaved
         StepsUploaded
         EntriesCounted WitnessWaitChanged AccountRenamed
-        JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent ForkPointsKept RivalInstalled""",
+        JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent ForkPointsKept RivalInstalled
+        ForkPointsInherited""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

@@ -6,7 +6,7 @@
 
 **Cause.** An unconfirmed peer marked its pending entries as possibly uploaded to every account on its disk, in case it had been restored. A destroyed owner's account never decides that.
 
-**Fix.** Such an entry has one doubt, about `RESUMED_ACCOUNT_ID`, which ends at a swarm round, 240 to 360 rounds later. It ends at once when the stripe has one account. An overdue peer doubts nothing.
+**Fix.** Such an entry has one doubt, about `RESUMED_ACCOUNT_ID`, which ends at a swarm round, 240 to 360 rounds later. It ends at once when the stripe has one account. An overdue peer did not doubt at first ([L500](L500-restored-snapshot-in-a-sleeping-swarm.md)).
 All these entries share at most four tentative sums, where each set of known accounts had its own.
 
 | Rejected | Reason |

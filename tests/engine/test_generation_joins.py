@@ -86,7 +86,10 @@ def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(i
     assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(6)
 
 
-def test_a_copy_of_an_unshared_join_adds_no_weight():
+@pytest.mark.parametrize(
+    "has_generation_file", [False, pytest.param(True, marks=expect_failure("W324: no peer tells it of its copy"))]
+)
+def test_a_copy_of_an_unshared_join_adds_no_weight(has_generation_file):
     swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
     swarm.add_host("original", ["a"])
     swarm.network.set_offline("original", True)
@@ -96,6 +99,8 @@ def test_a_copy_of_an_unshared_join_adds_no_weight():
     swarm.devices["copy"].start()
     swarm.run_rounds(8)
     train_next_generation(swarm)
+    if has_generation_file:
+        swarm.install_generation("original")
     swarm.network.set_offline("original", False)
     restart_peer(swarm, "original")
     swarm.run_rounds(12)

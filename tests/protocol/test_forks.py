@@ -161,8 +161,8 @@ def run_peers(swarm, names, round_count):
     stop_peers(swarm, names)
 
 
-def leave_with_restored_snapshot(*, is_overdue):
-    """The restored owner "a" meets only "c" before it leaves, while "d" sleeps. Each of three updates adds 1."""
+def leave_with_restored_snapshot(*, is_overdue, round_count):
+    """The restored owner "a" meets only "c", and leaves after `round_count`, while "d" sleeps. Each update adds 1."""
     swarm = create_swarm("abcde", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
     set_owner(swarm, "a")
     stop_peers(swarm, "bce")
@@ -177,6 +177,7 @@ def leave_with_restored_snapshot(*, is_overdue):
     swarm.devices["d"].stop()
     swarm.restore_backup(backup, "a", keeps_identity=True).start()
     swarm.devices["c"].start()
+    swarm.run_rounds(round_count)
     complete_handover(swarm, "a", is_permanent=True)
     start_peers(swarm, "be")
     for _ in range(2):
@@ -190,15 +191,31 @@ def leave_with_restored_snapshot(*, is_overdue):
     return swarm
 
 
-@pytest.mark.parametrize(
-    "is_overdue", [False, pytest.param(True, marks=expect_failure("L500: an overdue peer trusts any witness"))]
-)
-def test_a_restored_owner_that_leaves_while_others_sleep_loses_none_of_their_updates(is_overdue):
-    assert get_value(leave_with_restored_snapshot(is_overdue=is_overdue), "d") == pytest.approx(4.0, abs=0.01)
+@pytest.mark.parametrize("round_count", [0, 6])
+@pytest.mark.parametrize("is_overdue", [False, True])
+def test_a_restored_owner_that_leaves_while_others_sleep_loses_none_of_their_updates(is_overdue, round_count):
+    swarm = leave_with_restored_snapshot(is_overdue=is_overdue, round_count=round_count)
+    assert get_value(swarm, "d") == pytest.approx(4.0, abs=0.01)
 
 
-@expect_failure("L500: an overdue peer doubts none of its resumed entries")
-def test_the_pending_update_of_a_restored_phone_counts_once_in_a_sleeping_swarm():
+def test_a_successor_inherits_no_fork_point_with_an_update_of_the_leaver():
+    swarm = create_swarm("abcd", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
+    set_owner(swarm, "a")
+    stop_peers(swarm, "abcd")
+    start_peers(swarm, "a")
+    swarm.submit_update("a", {"w": np.full(8, 4.0)})
+    stop_peers(swarm, "a")
+    start_peers(swarm, "abc")
+    swarm.run_rounds(8)
+    points = swarm.devices["a"].state.replica.fork_points[0]
+    assert {each.is_private for each in points} == {False, True}
+    complete_handover(swarm, "a", is_permanent=True)
+    inherited = [each for name in "bc" for each in swarm.devices[name].state.replica.inherited_points.get(0, ())]
+    assert inherited == [each for each in points if not each.is_private]
+
+
+@pytest.mark.parametrize("sleep_rounds", [0, pytest.param(365, marks=expect_failure("L500: the doubt has ended"))])
+def test_the_pending_update_of_a_restored_phone_counts_once_in_a_sleeping_swarm(sleep_rounds):
     swarm = create_swarm("abcdefg", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
     set_owner(swarm, "a")
     stop_peers(swarm, "abcdefg")
@@ -214,6 +231,8 @@ def test_the_pending_update_of_a_restored_phone_counts_once_in_a_sleeping_swarm(
     run_peers(swarm, "bcd", 15)
     swarm.restore_backup(backup, "d", keeps_identity=True)
     run_peers(swarm, "ad", 15)
+    if sleep_rounds:
+        run_peers(swarm, "ad", sleep_rounds)
     start_peers(swarm, "abcdefg")
     swarm.run_rounds(30)
     assert get_value(swarm, "a") == pytest.approx(4.0, abs=0.01)

@@ -3,7 +3,8 @@
 An owner that uses its accounts after a restart keeps their sums as *fork points*: if its disk was restored, they are
 what both sides have. A peer that drops an account with entries that it then lacks keeps it as a *rival*, and rivals are
 replicated. The owner subtracts its points from a rival. The rest goes into a sum that is tentative for good, so it
-never counts twice, even if an author retries or another copy of the disk rescues it too.
+never counts twice, even if an author retries or another copy of the disk rescues it too. A leaver passes the points
+of its accounts to its successor.
 """
 
 from collections.abc import Iterable, Sequence
@@ -18,9 +19,12 @@ from pushsum.accounts.manifest import Manifest, unite_manifests, view_rows
 from pushsum.accounts.parts import Part, decode_parts
 from pushsum.accounts.sums import (
     UNKNOWN_ACCOUNT_ID,
+    Identifier,
     Lane,
+    SignedWeightUnits,
     Sum,
     SumHeader,
+    WeightUnits,
     add_masses,
     compact_mass,
     decode_mass,
@@ -39,11 +43,13 @@ class ForkPoint:
     """A sum with coded masses. The values of its shared model are those of the rival's."""
 
     manifest: Manifest
-    weight_units: int
+    weight_units: SignedWeightUnits
     mass_data: bytes
     model_mass_data: bytes = b""
-    shared_digest: int = 0
-    shared_weight_units: int = 0
+    shared_digest: Identifier = 0
+    shared_weight_units: WeightUnits = 0
+    # Whether it is a pending entry of this disk, which no other peer may see, and not the sum of an account.
+    is_private: bool = False
 
 
 def list_fork_points(accounts: AccountSet, log: AuthorLog, owner_id: int, bounds: Bounds) -> tuple[ForkPoint, ...]:
@@ -55,8 +61,17 @@ def list_fork_points(accounts: AccountSet, log: AuthorLog, owner_id: int, bounds
         points.append(ForkPoint(_copy_manifest(total.manifest), total.header.weight_units, data, model_data, *shared))
     for entry in (*log.entries, *log.list_remainder_entries(accounts.remainders)):
         if entry.lane is Lane.UPDATE:
-            points.append(ForkPoint(entry.entry_id.manifest, entry.weight_units, bytes(bytearray(entry.data))))
+            data = bytes(bytearray(entry.data))
+            points.append(ForkPoint(entry.entry_id.manifest, entry.weight_units, data, is_private=True))
     return tuple(points)
+
+
+def copy_fork_point(point: ForkPoint, bounds: Bounds) -> ForkPoint:
+    """Return another peer's `point` with buffers of its own, or raise ProtocolError if a mass does not decode."""
+    data, model_data = (bytes(bytearray(each)) for each in (point.mass_data, point.model_mass_data))
+    for each in (data, model_data):
+        decode_mass(each, bounds)
+    return replace(point, manifest=_copy_manifest(point.manifest), mass_data=data, model_mass_data=model_data)
 
 
 def _copy_manifest(manifest: Manifest) -> Manifest:

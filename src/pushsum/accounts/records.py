@@ -10,7 +10,7 @@ from pushsum.accounts.account import Account, AccountHeader, AccountSet, Block
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
 from pushsum.accounts.copies import replace_peer_id
-from pushsum.accounts.forks import list_fork_points, select_rivals
+from pushsum.accounts.forks import ForkPoint, copy_fork_point, list_fork_points, select_rivals
 from pushsum.accounts.joins import Join, decode_joins
 from pushsum.accounts.origins import BranchOrigin, are_compatible
 from pushsum.accounts.state import ReplicaState, WitnessWait
@@ -278,6 +278,12 @@ class RivalInstalled:
     masses: tuple[bytes, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class ForkPointsInherited:
+    stripe_index: int
+    points: tuple[ForkPoint, ...]
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -310,6 +316,7 @@ ReplicaRecord = (
     | SparseUploadSent
     | ForkPointsKept
     | RivalInstalled
+    | ForkPointsInherited
 )
 
 
@@ -363,6 +370,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
         case ForkPointsKept(index):
             accounts, bounds = state.accounts[index], state.stripes[index].bounds
             state.fork_points[index] = list_fork_points(accounts, state.logs[index], state.peer_id, bounds)
+        case ForkPointsInherited(index, points):
+            state.inherited_points[index] = tuple(copy_fork_point(each, state.stripes[index].bounds) for each in points)
         case AccountRenamed(index, account_id, new_id):
             if account_id in (log := state.logs[index]).unreplicated:
                 state.logs[index] = replace(log, unreplicated=log.unreplicated | {new_id: 1})

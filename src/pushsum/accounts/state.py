@@ -78,6 +78,8 @@ class ReplicaState:
     # Both by stripe index, and the rivals by their last block id. See `forks.py`.
     fork_points: dict[int, tuple[ForkPoint, ...]] = field(default_factory=dict)
     rivals: dict[int, dict[int, Account]] = field(default_factory=dict)
+    # By stripe index, the fork points of the last leaver that had any.
+    inherited_points: dict[int, tuple[ForkPoint, ...]] = field(default_factory=dict)
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:
@@ -98,7 +100,7 @@ class ReplicaState:
     def start_generation(self, number: int, schema: TensorSchema, base: Array) -> None:
         """Drop all mass, and keep only the joins."""
         self.generation_number, self.schema, self.base, self.move = number, schema, base, None
-        self.stripes, self.fork_points, self.rivals = split_model(schema), {}, {}
+        self.stripes, self.fork_points, self.rivals, self.inherited_points = split_model(schema), {}, {}, {}
         count = len(self.stripes)
         self.accounts, self.logs = [AccountSet()] * count, [AuthorLog()] * count
         self.progress, self.step_logs = [Progress({})] * count, [StepLog()] * count

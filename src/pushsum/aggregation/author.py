@@ -144,7 +144,7 @@ class Author:
         # The replica against which the rounding remainder was last checked.
         self._checked_accounts: AccountSet | None = None
         self._checked_progress: ref[Progress] | None = None
-        self._resumed_ids = self.log.list_entry_ids()
+        self._resumed_ids, self._resumed_account_ids = self.log.list_entry_ids(), set(replica.accounts.by_id)
         # When the joined model was last not in doubt about a silent account.
         self._undoubted_at = context.clock.now
 
@@ -281,8 +281,11 @@ class Author:
     def _may_be_sent_elsewhere(self, account_id: int) -> bool:
         """Return whether the original of a restored disk may have sent its entries to an account that nobody here has.
 
-        It would have used `account_id` as well, if the disk had that at the start of this run.
+        It would have used `account_id` as well, if the disk had that at the start of this run. An overdue peer may be
+        apart from all that the original has met, so the original may also have used any other account of the disk.
         """
+        if self._replica.is_overdue:
+            return bool(self._resumed_ids and self._resumed_account_ids - {account_id})
         heights = self._replica.unconfirmed_heights
         return bool(self._resumed_ids and heights and account_id not in heights)
 

@@ -6,6 +6,7 @@
 | Its replica | Two neighbors have reported it, or the only one. One of them is the *successor*. |
 | Blocks that it has fetched since | A neighbor has reported them. |
 | Its entries that are not final | The successor has saved them. |
+| The fork points of its accounts | The successor has saved them. |
 | Its map of joins | The successor has saved the rows that it lacked, and the departure. |
 
 The leaver first marks its own entries as in doubt for good, so that at most one of the two disks can make them final,
@@ -13,10 +14,13 @@ even if the leave is interrupted.
 """
 
 import math
+from collections import defaultdict
 from dataclasses import replace
 
+from pushsum.accounts.forks import ForkPoint
 from pushsum.accounts.joins import JoinMap, encode_joins
-from pushsum.accounts.records import EntryAdded, SlotsAdded
+from pushsum.accounts.records import EntryAdded, ForkPointsInherited, SlotsAdded
+from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID
 from pushsum.accounts.version import Version
 from pushsum.engine.remainder_handover import RemainderHandover
@@ -51,6 +55,8 @@ class Succession:
         self._required_versions: list[Version] = []
         # By stripe index, what the successor has reported. It may stop as soon as it has confirmed.
         self._successor_versions: dict[int, Version] = {}
+        # `ReplicaState.fork_points` at the start of `_call`.
+        self._sent_points: dict[int, tuple[ForkPoint, ...]] = {}
         self._retry_at = -math.inf
 
     def cancel(self) -> None:
@@ -64,6 +70,9 @@ class Succession:
         self._remainders.advance(is_ready=is_ready)
         if any(each and each.is_finished and each.reply is None for each in (self._digest_call, self._call)):
             self._digest_call, self._call, self._retry_at = None, None, clock.now + clock.failure_retry_s
+        # The leaver has resumed the accounts of an earlier run since its request.
+        if self._call is not None and self._call.is_finished and self._sent_points != self._context.state.fork_points:
+            self._call = None
         if self._call is not None or not (is_ready and clock.is_due(self._retry_at)):
             self._required_versions = []
             return
@@ -132,19 +141,45 @@ class Succession:
         context.counters["exposed_uploads"] += len({index for index, entry in entries if entry.has_update})
         departure = JoinMap.from_mapping({state.join_id: state.joins[state.join_id].mark_left(has_left=True)})
         headers = tuple((index, replace(entry, data=b"")) for index, entry in entries)
-        request = SuccessorRequest(headers, encode_joins(joins.replace_rows(departure)))
-        self._successor_versions = dict(successor.versions)
-        self._call = context.calls.start_call(successor.contact, request, [entry.data for _, entry in entries])
+        points = _list_public_points(state)
+        point_headers = tuple((index, replace(each, mass_data=b"", model_mass_data=b"")) for index, each in points)
+        request = SuccessorRequest(headers, encode_joins(joins.replace_rows(departure)), point_headers)
+        payloads = [entry.data for _, entry in entries]
+        payloads += [data for _, each in points for data in (each.mass_data, each.model_mass_data)]
+        self._successor_versions, self._sent_points = dict(successor.versions), dict(state.fork_points)
+        self._call = context.calls.start_call(successor.contact, request, payloads)
 
 
 def accept_succession(context: Context, joins: JoinGossip, request: Request[CallBody], body: SuccessorRequest) -> None:
     """Save what `body` hands over and confirm it, or raise ProtocolError."""
-    if len(request.payloads) != len(body.entries) or not all(request.payloads):
+    entry_data, point_data = request.payloads[: len(body.entries)], request.payloads[len(body.entries) :]
+    if len(entry_data) != len(body.entries) or not all(entry_data):
         raise ProtocolError(f"a SuccessorRequest must have {len(body.entries)} payloads that are not empty")
-    for (stripe_index, entry), data in zip(body.entries, request.payloads, strict=True):
+    if len(point_data) != 2 * len(body.fork_points):
+        raise ProtocolError(f"{len(body.fork_points)} fork_points must have 2 payloads each, got {len(point_data)}")
+    for (stripe_index, entry), data in zip(body.entries, entry_data, strict=True):
         context.save_record(EntryAdded(stripe_index, replace(entry, data=data, update_indexes=None)))
+    points: defaultdict[int, list[ForkPoint]] = defaultdict(list)
+    for (stripe_index, point), data, model_data in zip(
+        body.fork_points, point_data[::2], point_data[1::2], strict=True
+    ):
+        points[stripe_index].append(replace(point, mass_data=data, model_mass_data=model_data))
+    for stripe_index, each in points.items():
+        context.save_record(ForkPointsInherited(stripe_index, tuple(each)))
     joins.save_leaver_joins(request.sender, body.joins)
     request.send_reply(Confirmation())
+
+
+def _list_public_points(state: ReplicaState) -> list[tuple[int, ForkPoint]]:
+    """Return, with their stripe indexes, the points of this disk's accounts, or else those that it has inherited."""
+    points = state.inherited_points | state.fork_points
+    return [
+        # A rival has no joined models once the swarm has trained.
+        (index, replace(each, model_mass_data=b"") if state.progress[index].branches else each)
+        for index in sorted(points)
+        for each in points[index]
+        if not each.is_private
+    ]
 
 
 def _list_ids(versions: list[Version]) -> list[set[int]]:

@@ -77,10 +77,12 @@ class Replica:
         # Whether the next request asks for whole accounts, because this peer's blocks are another branch.
         self._has_fork = False
         self.recency = Recency(context.clock, neighbors, stripe_index, self._find_unreached)
-        # `Witnesses` sets the next three. The heights at this run's start, of accounts that may have grown unseen.
+        # `Witnesses` sets the next four. The heights at this run's start, of accounts that may have grown unseen.
         self.unconfirmed_heights = self.accounts.heights
         # Whether those become usable within about a round.
         self.is_release_pending = False
+        # Whether those are used only because the wait for a confirmation has expired.
+        self.is_overdue = False
         # A swarm round after which this replica has caught up with its neighbors.
         self.witnessed_round = 0
 

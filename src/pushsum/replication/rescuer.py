@@ -1,7 +1,9 @@
 """Rescues the rivals of one stripe with this disk's fork points. `accounts/forks.py` has the rule."""
 
+from itertools import product
+
 from pushsum.accounts.account import Account, Head
-from pushsum.accounts.forks import compute_rescued_sum
+from pushsum.accounts.forks import ForkPoint, compute_rescued_sum
 from pushsum.accounts.records import AccountInstalled
 from pushsum.accounts.sums import Sum
 from pushsum.roster.context import Context
@@ -11,17 +13,18 @@ class Rescuer:
     def __init__(self, context: Context, stripe_index: int) -> None:
         self._context = context
         self._stripe = context.state.stripes[stripe_index]
-        # The rivals and the account ids of the last attempt. Further blocks only add to the overlap.
-        self._attempted: tuple[set[int], set[int]] | None = None
+        # The rivals, the account ids and the points of the last attempt. Further blocks only add to the overlap.
+        self._attempted: tuple[set[int], set[int], list[tuple[ForkPoint, ...]]] | None = None
 
     def advance(self) -> None:
         state, index = self._context.state, self._stripe.index
-        if not (rivals := state.rivals.get(index)) or not (points := state.fork_points.get(index)):
+        if not (rivals := state.rivals.get(index)):
             return
-        if self._attempted == (inputs := (set(rivals), set(state.accounts[index].by_id))):
+        point_sets = [each[index] for each in (state.fork_points, state.inherited_points) if index in each]
+        if self._attempted == (inputs := (set(rivals), set(state.accounts[index].by_id), point_sets)):
             return
         self._attempted = inputs
-        for rival in rivals.values():
+        for rival, points in product(rivals.values(), point_sets):
             if (total := compute_rescued_sum(rival, points, state.accounts[index], self._stripe.bounds)) is not None:
                 self._open_account(total)
                 return

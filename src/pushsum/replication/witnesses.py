@@ -93,6 +93,8 @@ class Witnesses:
             or clock.now >= self._first_witness_at + max_wait_s
         ):
             self._release_accounts()
+            for replica in self._replicas:
+                replica.is_overdue = False
             self.is_confirmed = not any(each.unconfirmed_heights for each in self._replicas)
             return
         if profiles and self._context.state.witness_wait is None:
@@ -106,6 +108,7 @@ class Witnesses:
             self._release_accounts(0 if is_release_pending or wait is None else wait.last_account_id)
         for replica in self._replicas:
             replica.is_release_pending = is_release_pending and bool(replica.unconfirmed_heights)
+            replica.is_overdue = self.is_overdue and self._missing_units > 0
 
     def _record_witnesses(self) -> list[Profile]:
         """Return the profiles of the connected witnesses."""

@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from pushsum.accounts.author_log import Entry
+from pushsum.accounts.forks import ForkPoint
 from pushsum.accounts.sums import Identifier
 from pushsum.base.constraints import StripeIndex
 from pushsum.wire.messages.reports import Duration
@@ -23,6 +24,8 @@ class SuccessorRequest:
 
     entries: tuple[tuple[StripeIndex, Entry], ...]
     joins: bytes
+    # By stripe index. The two masses of each point are further payloads.
+    fork_points: tuple[tuple[StripeIndex, ForkPoint], ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
