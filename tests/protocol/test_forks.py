@@ -228,11 +228,9 @@ def test_the_pending_update_of_a_restored_phone_counts_once_in_a_sleeping_swarm(
     start_peers(swarm, "b")
     swarm.submit_update("b", {"w": np.full(8, 14.0)})
     stop_peers(swarm, "b")
-    run_peers(swarm, "bcd", 15)
+    run_peers(swarm, "bcd", 15 + sleep_rounds)
     swarm.restore_backup(backup, "d", keeps_identity=True)
-    run_peers(swarm, "ad", 15)
-    if sleep_rounds:
-        run_peers(swarm, "ad", sleep_rounds)
+    run_peers(swarm, "ad", 15 + sleep_rounds)
     start_peers(swarm, "abcdefg")
     swarm.run_rounds(30)
     assert get_value(swarm, "a") == pytest.approx(4.0, abs=0.01)

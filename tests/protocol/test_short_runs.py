@@ -171,7 +171,7 @@ def test_the_offline_update_of_an_overdue_peer_is_final_at_once_or_in_a_run_afte
         run_pair(swarm)
         assert run_pair(swarm) == 1
     receipt = save_offline_update(swarm, "b")
-    start_peers(swarm, names := "bc" if has_silent_account else "ab")
+    start_peers(swarm, "bc" if has_silent_account else "ab")
     if has_silent_account:
         wait_until(swarm, lambda: is_published(swarm.devices["b"], receipt))
         swarm.run_rounds(3)
