@@ -1,4 +1,4 @@
-# L522: an upgrade from 0.5 can lose the unsent rows of a step that was being published (open)
+# L522: an upgrade from 0.5 can lose the unsent rows of a step that was being published (partly fixed)
 
 **Found by.** An independent tester (a language model), on real processes.
 
@@ -8,6 +8,14 @@ The same kill without an upgrade lost nothing, in three runs.
 **Probable cause,** from the code. The author learns of its step from a whole branch, which has only a digest of the block's projection. Disk format 3 did not save the projection of an upload, so the author cannot tell which rows were sent.
 It drops them all, as 0.5 did after every whole branch ([L421](L421-lost-step-remainders.md)).
 
-**Fix.** None was tried. The owner would have to keep the projections of its last blocks across its own upgrade. An author that has suspended has no pending step, and is not affected.
+**Fix.** The author compares the branch with the one that it had. The rounding noise of the rotation changes every row of a block, so a row whose 64 values are all equal was in none, and stays in the remainder.
+The replay of format 3 still drops the remainder, as its writer did. An author that has suspended has no pending step, and is not affected.
 
-**Test.** `test_a_remainder_survives_a_branch_with_a_step_that_format_3_has_uploaded` is an expected failure.
+| Rejected | Reason |
+|---|---|
+| The ages in the branch's row statistics | A merged branch has those of one parent, which may lack the author's block. A sent row would then count twice. |
+| The owner keeps its last projections across its upgrade | It may upgrade last, or never. |
+
+**Still open.** Rows that later blocks have changed are dropped, as are all rows of a tensor whose grid has become coarser. In the test's small table, one further block leaves no row, so the fix helps mainly if the author upgrades before the others train again.
+
+**Test.** `test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed` in `tests/engine/test_step_remainder.py` replaces one whose model had no compressible row. The runs on real processes were not repeated.

@@ -5,8 +5,10 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from pushsum.accounts import step_remainder
 from pushsum.aggregation import batch
 from pushsum.compression import rows
+from pushsum.compression.projection import Projection
 from pushsum.engine.engine import Engine
 from pushsum.progress import step_compression
 from pushsum.progress.step_writer import StepWriter
@@ -80,10 +82,8 @@ def test_a_step_of_zeros_is_published_although_its_remainder_is_younger(fine_rou
     assert measure_error(training, slice(None)) < 1e-3
 
 
-@pytest.mark.parametrize("is_retried", [False, True])
-def test_an_author_that_learns_of_its_step_from_a_whole_branch_keeps_its_unsent_rows(
-    fine_rounding, monkeypatch, is_retried
-):
+def stop_author_before_its_block(monkeypatch, *, is_retried=False):
+    """Return the training and one of its authors, whose last step the other nodes have published."""
     monkeypatch.setattr("pushsum.progress.step_writer.compute_divisor", lambda *_: 6.0)
     training = Training(6, min_aggregation_count=3)
     training.train(3)
@@ -104,10 +104,39 @@ def test_an_author_that_learns_of_its_step_from_a_whole_branch_keeps_its_unsent_
         training.swarm.run_rounds(2)
         assert author.has_pending_step() and len(author.state.step_logs[0].sparse_uploads) == 1 + is_retried
         author.stop()
+    return training, author
+
+
+@pytest.mark.parametrize("is_retried", [False, True])
+def test_an_author_that_learns_of_its_step_from_a_whole_branch_keeps_its_unsent_rows(
+    fine_rounding, monkeypatch, is_retried
+):
+    training, author = stop_author_before_its_block(monkeypatch, is_retried=is_retried)
     training.nodes.remove(author)
     training.train(20)
     training.nodes.append(author)
     author.start()
+    training.swarm.run_rounds(12)
+    assert author.counters["branches_received"] >= 2 and not author.has_pending_step()
+    assert read_remainder(author).any() and measure_error(training, slice(None)) < 1e-3
+
+
+def test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed(
+    fine_rounding, monkeypatch
+):
+    """Disk format 3 saved no projection, and an upgrade restarts all peers, which then serve only whole branches."""
+    add_upload = step_remainder.add_sparse_upload
+    monkeypatch.setattr(
+        step_remainder,
+        "add_sparse_upload",
+        lambda log, upload: add_upload(log, replace(upload, projection=Projection(b"", ()))),
+    )
+    training, author = stop_author_before_its_block(monkeypatch)
+    for node in training.nodes:
+        if node is not author:
+            node.stop()
+    for node in training.nodes:
+        node.start()
     training.swarm.run_rounds(12)
     assert author.counters["branches_received"] >= 2 and not author.has_pending_step()
     assert read_remainder(author).any() and measure_error(training, slice(None)) < 1e-3

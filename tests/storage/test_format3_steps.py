@@ -5,13 +5,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from pushsum.accounts.author_divisors import AuthorDivisors
 from pushsum.accounts.author_log import EntryId
 from pushsum.accounts.branches import BranchHead, BranchHeader, ChainTotal
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.origins import BranchOrigin
-from pushsum.accounts.parts import Part
-from pushsum.accounts.records import BranchInstalled, StepDropped, StepSaved, StepsUploaded, apply_record
+from pushsum.accounts.records import BranchInstalled, StepDropped, StepSaved, StepsUploaded
 from pushsum.accounts.state import create_state
 from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.step_remainder import can_move_remainder, finish_sparse_uploads
@@ -56,17 +54,6 @@ def test_a_remainder_stays_out_of_later_steps_while_a_pending_one_may_have_uploa
         assert not can_move_remainder(log)
         log = finish_sparse_uploads(log.drop_step(update_index, PEER_ID))
     assert can_move_remainder(log) and log.remainder.tolist() == [1] * 8
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L522: format 3 has no projection of an upload")
-def test_a_remainder_survives_a_branch_with_a_step_that_format_3_has_uploaded():
-    state = replay_steps([1.0], StepsUploaded(0, EntryId(PEER_ID, 0, 1)))
-    state.replica.step_logs[0] = replace(state.replica.step_logs[0], remainder=np.ones(8, np.float32))
-    state, manifest = convert_state(state), Manifest.from_parts([Part(PEER_ID, 0, 1)])
-    divisors = AuthorDivisors().add_block(Manifest(), manifest, manifest, 1.0, projection_digest=1)
-    header = BranchHeader(BranchHead(5, 2, 9), {5: ChainTotal(2)}, manifest, author_divisors=divisors)
-    apply_record(state.replica, BranchInstalled(0, header, encode_branch_values(np.zeros(8), BOUNDS)))
-    assert len(state.replica.step_logs[0].remainder)
 
 
 def test_steps_that_shared_an_upload_are_dropped_together():

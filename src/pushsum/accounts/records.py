@@ -26,6 +26,7 @@ from pushsum.accounts.sums import (
 from pushsum.accounts.value_grid import decode_branch_values
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.compression.projection import get_projector
+from pushsum.compression.rows import get_row_layout
 from pushsum.tensors.schema import TensorSchema
 
 
@@ -161,7 +162,7 @@ class JoinSharingChanged:
 
 @dataclass(frozen=True, slots=True)
 class JoinUnsettled:
-    """Drops the accounts, which have only this peer's join, and which no other peer has. A new join follows."""
+    """Drops the accounts, which have only this peer's entries, and which no other peer has. A new join follows."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -452,6 +453,9 @@ def _apply_step_record(
                     header.manifest,
                     header.author_divisors,
                     partial(get_projector, state.schema, stripe),
+                    partial(
+                        step_remainder.find_changed_mask, get_row_layout(state.schema, stripe), progress.merged, values
+                    ),
                     stripe.bounds,
                 )
             divisors = divisors | log.map_branch_divisors(header.manifest, header.author_divisors, state.peer_id)

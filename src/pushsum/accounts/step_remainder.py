@@ -14,11 +14,13 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.accounts.author_divisors import AuthorDivisors
+from pushsum.accounts.branches import Branch
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.step_log import SparseUpload, StepEntry, StepLog
 from pushsum.accounts.sums import compact_mass, create_zero_mass, decode_mass
 from pushsum.base.arrays import Array, Bounds
 from pushsum.compression.projection import Projection, Projector
+from pushsum.compression.rows import ROW_SIZE, RowLayout, find_changed_rows
 from pushsum.tensors.arithmetic import round_to_float32
 
 # After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
@@ -61,11 +63,16 @@ def keep_unsent_rows(log: StepLog, author_id: int, added: Manifest, projector: P
     entries = list_added_entries(log, added)
     if not (entries or added.get_stop(author_id)) or not (divisor := projector.projection.divisor):
         return log
+    return _keep_rows(log, entries, None if projector.has_all_rows else projector.build_mask(), divisor, bounds)
+
+
+def _keep_rows(log: StepLog, entries: list[StepEntry], mask: Array | None, divisor: float, bounds: Bounds) -> StepLog:
+    """`mask` is whether a sparse block with `entries` may have had each value. None stands for all."""
     log = replace(log, steps_since_sparse_block=0)
     is_lent = any(entry.is_lent for entry in entries)
-    if projector.has_all_rows:
+    if mask is None:
         return log if is_lent else replace(log, remainder=create_zero_mass())
-    rows, mask = np.zeros(bounds[-1], np.float32), projector.build_mask()
+    rows = np.zeros(bounds[-1], np.float32)
     for entry in entries:
         rows += round_to_float32(decode_mass(entry.data, bounds))
     rows[mask] = 0
@@ -86,23 +93,36 @@ def keep_branch_rows(
     manifest: Manifest,
     divisors: AuthorDivisors,
     get_projector: Callable[[Projection], Projector],
+    find_changed_mask: Callable[[], Array | None],
     bounds: Bounds,
 ) -> StepLog:
     """Like `keep_unsent_rows`, for a whole branch whose `manifest` has new steps of `author_id`.
 
-    The branch identifies the projection of the author's last block. If that does not show which rows were sent, the
-    remainder is dropped, since none may count twice.
+    The branch identifies the projection of the author's last block. If this disk lacks it, as disk format 3 does, every
+    row that the branch has changed may have been sent, and is dropped, since none may count twice.
     """
     entries, digest = list_added_entries(log, manifest), divisors.find_projection_digest(manifest, author_id)
     is_one_upload = len(entries) == 1 or not any(each.is_lent or each.author_id != author_id for each in entries)
-    if digest is None or not (entries and is_one_upload):
+    if not (entries and is_one_upload) or (digest is None and not len(log.remainder)):
         return log.drop_remainder()
-    if not digest:
+    if digest == 0:
         return log
     projections = (each.projection for each in log.sparse_uploads if each.projection.compute_digest() == digest)
     if (projection := next(projections, None)) is None:
-        return log.drop_remainder()
+        divisor = divisors.find_divisor(manifest, author_id) or log.remainder_divisor
+        return _keep_rows(log, entries, find_changed_mask(), divisor, bounds)
     return keep_unsent_rows(log, author_id, manifest, get_projector(projection), bounds)
+
+
+def find_changed_mask(layout: RowLayout, previous: Branch | None, values: Array) -> Array | None:
+    """Return whether a block between `previous` and `values` may have had each value, or None without `previous`.
+
+    The rounding noise of a rotation changes each row that a block has, except perhaps a short one.
+    """
+    if previous is None:
+        return None
+    is_kept = np.repeat(layout.is_compressible, np.diff(layout.bounds)) & (layout.sizes == ROW_SIZE)
+    return np.repeat(find_changed_rows(layout, values != previous.values) | ~is_kept, layout.sizes)
 
 
 def finish_sparse_uploads(log: StepLog) -> StepLog:

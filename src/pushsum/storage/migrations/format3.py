@@ -21,6 +21,7 @@ from pushsum.storage.migrations.format3_merges import prepare_format3_merge
 from pushsum.storage.migrations.format3_steps import (
     apply_step_record,
     convert_steps,
+    drop_remainder_before_branch,
     drop_remainder_before_dense_block,
     drop_stale_remainder,
     install_first_branch,
@@ -52,6 +53,8 @@ def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
         case ReplicaChanged(BranchInstalled(index) as installed) if not state.replica.progress[index].branches:
             install_first_branch(state.replica, installed)
             return
+        case ReplicaChanged(BranchInstalled() as installed):
+            drop_remainder_before_branch(state.replica, installed)
         case ReplicaChanged(StepSaved() | StepDropped() as step_record):
             apply_step_record(state.replica, step_record)
             return

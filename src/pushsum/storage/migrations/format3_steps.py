@@ -56,6 +56,13 @@ def drop_remainder_before_dense_block(state: ReplicaState, record: StepBlockAppl
         state.step_logs[index] = log.drop_remainder()
 
 
+def drop_remainder_before_branch(state: ReplicaState, record: BranchInstalled) -> None:
+    """Format 3 dropped the remainder at a whole branch with a new step of this peer."""
+    index = record.stripe_index
+    if step_remainder.list_added_entries(log := state.step_logs[index], record.header.manifest):
+        state.step_logs[index] = log.drop_remainder()
+
+
 def convert_steps(state: ShareState) -> None:
     """Give each sum of steps the weight of its heaviest. Mark all scales as estimates, since any may be one."""
     receipts = state.receipts
