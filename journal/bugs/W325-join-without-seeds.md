@@ -1,4 +1,4 @@
-# W325: a peer that started without seeds diluted a trained swarm's plain updates (fixed, unless it has saved an update)
+# W325: a peer that started without seeds diluted a trained swarm's plain updates (partly fixed)
 
 **Found by.** The design of steps listed it as a limit.
 
@@ -8,9 +8,13 @@
 
 **Fix.** A peer knows whether any other [may have its join](W324-joins-across-a-generation.md). If its very first report is of a trained swarm, no other peer has its accounts yet. It drops them, and joins again like a newcomer.
 
-**Still open.** A peer that has saved an update while alone, or that first meets an untrained peer, is a side of a partition: its join is final, and other disks may have it.
+It then adds its plain updates again, as one entry with the labels that they had, so that they count once if a backup publishes them too. Their receipts are not final until that entry is.
+The first attempt left that entry unsealed. A restored snapshot then saw its labels in the swarm, took a new id, and added the updates twice.
+
+**Still open.** An entry has one range of labels, and the accounts have only the sum of all runs' updates. So a peer that has saved updates in several runs while alone, or a step, or that first meets an untrained peer, is a side of a partition: its join is final, and other disks may have it.
 Adding the missing mass afterwards is the compensation that [W324](W324-joins-across-a-generation.md) removed. Its size depends on which updates preceded the join, which no account records.
 
-**Test.** `test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm` in `tests/engine/test_generation_joins.py`. Its cases with an update are expected to fail.
+**Test.** `test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm` in `tests/engine/test_generation_joins.py`. Its cases with updates in two runs are expected to fail.
+`test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_the_trained_swarm_too` has the first attempt's failure.
 
 **Cost.** Such a peer reconnects once.

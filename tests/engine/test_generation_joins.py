@@ -65,24 +65,32 @@ def test_a_peer_that_returns_with_an_unsent_join_does_not_magnify_updates():
 
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize(
-    "has_update", [False, pytest.param(True, marks=expect_failure("W325: its update and its join are one sum"))]
+    "update_counts",
+    [[0], [1], [3], [0, 2], pytest.param([1, 1], marks=expect_failure("W325: its updates have two ranges of labels"))],
+    ids=str,
 )
-def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(is_restarted, has_update):
+def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(is_restarted, update_counts):
+    """It saves `update_counts` updates in its runs, each of which adds 0.5 to the swarm's estimate."""
     swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
     swarm.submit_update("a", {"w": np.full(8, 3.0)})
     swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
     swarm.run_rounds(8)
     swarm.add_host("lone", [])
     add_peer(swarm, "lone", 7.0, weight=3.0)
-    if has_update:
-        swarm.submit_update("lone", {"w": np.zeros(8)})
-    swarm.run_rounds(5)
+    receipts = []
+    for run_index, update_count in enumerate(update_counts):
+        if run_index:
+            restart_peer(swarm, "lone")
+        receipts += [swarm.submit_update("lone", {"w": np.ones(8)}) for _ in range(update_count)]
+        swarm.run_rounds(5)
     assert swarm.devices["lone"].state.replica.get_weight_units(0) == to_units(3)
     caller, callee = (swarm.devices[name] for name in (("lone", "a") if is_restarted else ("a", "lone")))
     caller.config = replace(caller.config, seeds=(callee.config.address,))
     restart_peer(swarm, caller.name)
-    assert_stays_within(swarm, 3, 3, 20, "abc")
-    assert get_value(swarm, "lone") == pytest.approx(3, rel=1e-3)
+    expected = 3 + len(receipts) / 2
+    assert_stays_within(swarm, 3, expected, 20, "abc")
+    assert [get_value(swarm, name) for name in ("a", "lone")] == pytest.approx([expected] * 2, rel=1e-3)
+    assert all(swarm.devices["lone"].get_receipt(each.update_id).is_final for each in receipts)
     assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(6)
 
 
@@ -105,3 +113,23 @@ def test_a_copy_of_an_unshared_join_adds_no_weight(has_generation_file):
     restart_peer(swarm, "original")
     swarm.run_rounds(12)
     assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(4)
+
+
+@pytest.mark.parametrize("keeps_identity", [False, True])
+def test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_the_trained_swarm_too(keeps_identity):
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
+    swarm.add_host("lone", [])
+    lone = add_peer(swarm, "lone", 7.0, weight=3.0)
+    for _ in range(2):
+        swarm.submit_update("lone", {"w": np.ones(8)})
+        swarm.run_rounds(4)
+    backup = swarm.take_backup("lone")
+    lone.config = replace(lone.config, seeds=(swarm.devices["a"].config.address,))
+    restart_peer(swarm, "lone")
+    swarm.run_rounds(12)
+    restored = swarm.restore_backup(backup, "lone", keeps_identity=keeps_identity)
+    restored.config = lone.config
+    restored.start()
+    assert_stays_within(swarm, 3, 3, 20, "abc")
+    assert get_value(swarm, "lone") == pytest.approx(3, rel=1e-3)

@@ -30,6 +30,15 @@ def compute_holdings(states: Sequence[ReplicaState]) -> tuple[Float64Array, int]
     return mass, weight_units
 
 
+def compute_update_mass(state: ReplicaState) -> Float64Array:
+    """Return the flat mass of the plain updates in the accounts and the pending entries of `state`."""
+    mass = np.zeros(state.schema.size)
+    for stripe in state.stripes:
+        if len(stripe_mass := _add_pending_sums(state, [state], stripe).mass):
+            stripe.select(mass)[:] = stripe_mass
+    return mass
+
+
 def _merge_replicas(states: Sequence[ReplicaState]) -> ReplicaState:
     """Return a state with the joins of all `states`, and the accounts and branches of their latest generation."""
     latest = max(states, key=lambda each: each.generation_number)

@@ -137,9 +137,9 @@ class ShareNode:
             self._switch_generation(download.generation)
         if self.is_offline:
             return
-        if not self.state.receipts.count and (model := self.engine.try_unsettle_join()) is not None:
+        if (unsettled := self.engine.try_unsettle_join(self.state.receipts.count)) is not None:
             self._restart_engine()
-            self.engine.save_join(model)
+            self.engine.repeat_join(*unsettled)
         if self._budget.is_engine_stopped:
             self.metrics.schedule.reopen_window()
             self._restart_engine()

@@ -17,6 +17,7 @@ import numpy as np
 from pushsum.accounts.author_log import Entry, EntryId, IndexRange
 from pushsum.accounts.joins import Join, JoinId, decode_joins, encode_joins
 from pushsum.accounts.labels import choose_step_label, draw_resumed_label, get_clock_label
+from pushsum.accounts.lone_updates import build_update_records
 from pushsum.accounts.records import (
     ContributionAdded,
     EntryAdded,
@@ -298,19 +299,31 @@ class Engine:
         self._joins.recompute_digest()
         self._context.clock.schedule(self._context.clock.now)
 
-    def try_unsettle_join(self) -> Array | None:
+    def try_unsettle_join(self, update_count: int) -> tuple[Array, list[ContributionAdded]] | None:
         """If this peer has settled its join alone, and has just met a trained swarm, undo that and return its model.
 
-        Only its weight would count there, and dilute the updates. The caller must join again, with a new engine.
+        Only its weight would count there, and dilute the updates. The second value has its `update_count` updates.
+        The caller must pass both to `repeat_join` of a new engine.
         """
         if self._first_contact is not _FirstContact.TRAINED:
             return None
         self._first_contact = _FirstContact.PAST
-        if self.has_trained or not any(each.by_id for each in self._context.state.accounts):
+        state = self._context.state
+        if self.has_trained or not any(each.by_id for each in state.accounts):
             return None
-        model = self.get_estimate()
+        if (records := build_update_records(state, update_count)) is None:
+            return None
+        totals = map(state.find_provisional_total, range(len(state.stripes)))
+        model = np.concatenate([state.compute_origin(index, total) for index, total in enumerate(totals)])
         self._context.save_record(JoinUnsettled())
-        return model
+        return model, records
+
+    def repeat_join(self, model: Array, records: Sequence[ContributionAdded]) -> None:
+        self.save_join(model)
+        for record in records:
+            self._context.save_record(record)
+        # A copy of the disk may have published these labels. Unsealed mass would then get new ones, and count twice.
+        seal_updates(self._context)
 
     def renew_unshared_join(self) -> None:
         """After a switch of generation, join again if no other peer has this peer's join.
