@@ -18,7 +18,11 @@ which is fixed. In the other two, updates or a join were unpublished at the dead
 
 An independent load script ran 14 cases on real processes of a busy machine. All passed in the default mixing, and 10 in pairs. Two of the other four were errors of its checker: it misread an adoption
 that counted in part, and took 99.96% of an update for all of it. In a line and across one bridge, pairs had not settled at the deadline. ab2b2f82 also failed across the bridge, but passed its one run in a line, where this code failed two.
-A simulated line of 8 peers takes 3 to 5 rounds with either.
+A simulated line of 8 peers takes 3 to 5 rounds with either. Two more runs of each, alternately on two busy cores, show no regression: this code passed both, and ab2b2f82 one.
+In all four, about 80 waits of 15 rounds timed out, so pairs in a line is close to that script's deadline with either.
+
+The two seeds in pairs were traced later, on dbf65264. In 5500106, 12 peers reach each other only through one relay, which sent 1.5 GB at 50 MB/s in a run of 38.5 s. It passes with a deadline of 400 rounds, so it is
+[H1](H1-slow-convergence.md). 5500091 passes, but heals in 40 rounds. Its peers are behind NAT and have one public seed.
 
 **Test.** `test_copies_that_offer_the_same_held_update_do_not_count_towards_its_batch` in `tests/protocol/test_copied_disks.py`.
 

@@ -8,7 +8,12 @@ If the old side trains too, they count with the weight of its training.
 **Cause.** An old directory has one mass, in which joined models and published updates cannot be told apart. A trained swarm ignores joined models.
 
 **Argument.** The right entry is that mass minus its weight times the average from which the new side began to train. No peer keeps that average, only a sketch of it, and keeping it would cost every phone a model for as long as an old
-directory may return. If the old side has trained too, its model is a sum of steps and plain updates whose parts it never recorded. No attempt was built.
+directory may return. If the old side has trained too, its model is a sum of steps and plain updates whose parts it never recorded. No attempt was built. Two designs were worked out:
+
+| Design | Why it was not built |
+|---|---|
+| Upgraded directories keep that average, and a late one fetches it and adds the difference as an update | The sides of a partition keep different averages. If the old side trains later, its model has the same updates, which then count again. |
+| A directory that only averaged adds its mass as an update from the start | A swarm that new installations have trained would get the whole model a second time, and so would one whose old side trains later. |
 
 **What changed.** The receipts of such a directory have `is_scale_exact=False`, and never become final. Its updates that it had not sent count whole.
 
