@@ -4,7 +4,6 @@ import numpy as np
 import pytest
 
 from pushsum.accounts.joins import Join, encode_joins
-from pushsum.aggregation import collector
 from pushsum.base import tuning
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.testing.simulator.traffic import find_body
@@ -100,8 +99,7 @@ def test_a_crowded_founder_passes_on_its_stripes_and_closes_its_idle_connections
     assert sum_counter(swarm, "accounts_opened") == 3
 
 
-def test_the_authors_of_a_long_collection_do_not_repeat_their_offers(monkeypatch):
-    monkeypatch.setattr(collector, "_LARGE_MEMBER_COUNT", 1)
+def test_the_authors_of_a_long_collection_do_not_repeat_their_offers():
     swarm, offered_ids = create_swarm("abcdefghij", stripe_count=1, marker_count=32), []
     released_at = swarm.scheduler.now + 2.5 * swarm.period_s
 

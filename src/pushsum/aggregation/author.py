@@ -1,7 +1,7 @@
 """The author's side of one stripe's accounts: it offers the entries that its replica does not count.
 
 It seals its updates when an aggregator invites it, and saves the slot before it uploads them. It learns the outcome
-only from its replica, and offers again at each heartbeat until the entries count.
+only from its replica, and repeats its offer until the entries count.
 """
 
 from collections.abc import Sequence
@@ -43,7 +43,7 @@ from pushsum.accounts.sums import (
     create_zero_mass,
     merge_heights,
 )
-from pushsum.aggregation.collector import compute_repeat_interval_s
+from pushsum.aggregation.offer_repeats import OfferRepeats
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Float64Array
 from pushsum.base.weights import to_float
@@ -137,10 +137,10 @@ class Author:
         self._tracker = tracker
         self._replica = replica
         self._stripe = context.state.stripes[stripe_index]
-        # Of the last offer: the heartbeat, the manifest with whether this peer was stopping, and the replica.
-        self._offered: tuple[Heartbeat, tuple[Manifest, bool], ref[AccountSet]] | None = None
-        # Or of a later invitation, which shows that the owner has the offer.
-        self._offered_at = context.clock.now
+        # Of the last offer: the manifest, the kind, and whether this peer was slow or stopping.
+        self._offered: tuple[Manifest, UploadKind, bool, bool] | None = None
+        self._offered_accounts = ref(replica.accounts)
+        self._repeats = OfferRepeats(context)
         # The replica against which the rounding remainder was last checked.
         self._checked_accounts: AccountSet | None = None
         self._checked_progress: ref[Progress] | None = None
@@ -191,20 +191,11 @@ class Author:
             self._round_unshared_model(route.heartbeat.account_id)
         if (selection := self._select_entries(route.heartbeat.account_id)) is None:
             return None
-        content = selection.manifest, offerer.is_stopping
-        if self._offered is not None and self._offered[1] == content:
-            heartbeat, _, offered_accounts = self._offered
-            # A block's heartbeat arrives before the block, which probably has these entries.
-            if heartbeat is route.heartbeat or (self._replica.is_catching_up and accounts is offered_accounts()):
-                return None
-            interval_s = compute_repeat_interval_s(self._context) / (1 if accounts is offered_accounts() else 2)
-            has_same_owner = (heartbeat.account_id, heartbeat.owner) == (
-                route.heartbeat.account_id,
-                route.heartbeat.owner,
-            )
-            if has_same_owner and not offerer.is_stopping and self._context.clock.now < self._offered_at + interval_s:
-                return None
-        self._offered, self._offered_at = (route.heartbeat, content, ref(accounts)), self._context.clock.now
+        content = selection.manifest, selection.kind, offerer.is_slow, offerer.is_stopping
+        if (is_repeat := self._offered == content) and not self._is_repeat_due(offerer, route.heartbeat):
+            return None
+        self._offered, self._offered_accounts = content, ref(accounts)
+        self._repeats.record_offer(route.heartbeat, accounts.heights, is_repeat=is_repeat)
         return self._create_offer(offerer, selection)
 
     def list_offers(self, offerer: Offerer, account_id: int) -> list[EntryOffer]:
@@ -212,7 +203,7 @@ class Author:
         return [self._create_offer(offerer, each) for each in self._list_selections(account_id)]
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
-        self._offered_at = self._context.clock.now
+        self._repeats.record_invitation(self._replica.accounts.heights)
         selection = None if self._context.state.is_forked else self._select_upload(collection)
         if selection is not None and selection.has_unsealed:
             seal_entry(self._context, self._stripe.index)
@@ -238,6 +229,12 @@ class Author:
         )
         integers = decode_fixed_point(data, bounds) if data else None
         return Upload(selection.kind, total.header, total.mass, True, commit, terms, segments, integers=integers)
+
+    def _is_repeat_due(self, offerer: Offerer, heartbeat: Heartbeat) -> bool:
+        # A block's heartbeat arrives before the block, which probably has these entries.
+        if self._replica.is_catching_up and self._replica.accounts is self._offered_accounts():
+            return False
+        return self._repeats.is_repeat_due(offerer, heartbeat, self._replica.accounts.heights)
 
     def _find_open_join(self) -> dict[int, int]:
         """Return this peer's weight by its join id, unless its join is final. A fork can also drop a final one."""

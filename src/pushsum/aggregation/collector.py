@@ -20,18 +20,8 @@ _MAX_OFFER_COUNT = 200_000
 _MAX_COLLECTION_COUNT = 8
 # Each block costs every peer a download, so a round starts once offers have paused for this long, or after a round.
 _QUIET_ROUNDS = 0.25
-# An author repeats its offer at every heartbeat.
+# An author that has not been invited repeats its offer sooner than this.
 _OFFER_ROUNDS = 2.5
-# From this many members, repeated offers would take most of an owner's CPU. A join or an update is then offered again
-# only after this long, or half of it if a block has come without it.
-_LARGE_MEMBER_COUNT, _LARGE_REPEAT_ROUNDS = 256, 4
-
-
-def compute_repeat_interval_s(context: Context) -> float:
-    is_large = context.state.join_totals.member_count >= _LARGE_MEMBER_COUNT and context.settings.mixing != "pairs"
-    return is_large * _LARGE_REPEAT_ROUNDS * context.clock.period_s
-
-
 # A block of a few updates costs as much as one of all. So from this many members, collections of one kind with less
 # than this fraction of them are this far apart. See journal/resource-use.md.
 _MIN_PACED_MEMBER_COUNT, _SMALL_COLLECTION_FRACTION, _SMALL_COLLECTION_ROUNDS = 64, 1 / 8, 4
@@ -128,12 +118,11 @@ class Collector:
         due_at = next_round_at if first_at < next_round_at else quiet_at
         if not is_alone and not clock.is_due(max(due_at, self._recheck_at)):
             return
-        cutoff, held_s = self._compute_offer_cutoff(), compute_repeat_interval_s(self._context)
+        cutoff = self._compute_offer_cutoff()
         self._pending = {
             key: each
             for key, each in self._pending.items()
-            if each.last_at > cutoff - held_s * (each.offer.kind.lane is not Lane.STEP)
-            and not self._is_outdated(each.offer)
+            if each.last_at > cutoff and not self._is_outdated(each.offer)
         }
         offers = [each.offer for each in self._pending.values() if not (is_draining and each.offer.is_slow)]
         if clock.now < waited_at and self._may_get_more_updates(offers):

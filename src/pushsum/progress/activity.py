@@ -9,10 +9,11 @@ from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.sums import Lane, SumHeader
+from pushsum.aggregation.offer_repeats import OfferRepeats, has_other_owner
 from pushsum.base.weights import to_float
 from pushsum.progress.trainer_table import TrainerTable
 from pushsum.roster.context import Context
-from pushsum.wire.messages.collections import UploadKind
+from pushsum.wire.messages.collections import Capability, UploadKind
 from pushsum.wire.messages.offers import Announcement, EntryOffer, Offerer
 from pushsum.wire.messages.reports import Heartbeat
 
@@ -130,8 +131,8 @@ def limit_step_weight(state: ReplicaState, bases: Sequence[StepBase], step_weigh
 class Announcer:
     """Decides when this peer tells the owner of one stripe about its steps.
 
-    Saved steps are offered at each heartbeat. Without one, an announcement goes to each new owner, and after a change.
-    It is repeated at growing intervals, since it may have been lost, and so that an owner notices a vanished trainer.
+    An announcement goes to each new owner, and after a change. It is repeated at growing intervals, since it may have
+    been lost, and so that an owner notices a vanished trainer. `OfferRepeats` adds the repeats of saved steps.
     """
 
     def __init__(self, context: Context, activity: Activity, stripe_index: int) -> None:
@@ -143,6 +144,14 @@ class Announcer:
         self._renew_at = -math.inf
         # The heartbeat of the last withdrawal, until that has been repeated.
         self._withdrawn: Heartbeat | None = None
+        self._repeats = OfferRepeats(context)
+
+    @property
+    def _block_count(self) -> int:
+        return self._context.state.progress[self._stripe_index].step_block_count
+
+    def record_invitation(self) -> None:
+        self._repeats.record_invitation(self._block_count)
 
     def take_offer(
         self,
@@ -163,8 +172,10 @@ class Announcer:
             return self._take_withdrawal(offerer, heartbeat)
         next_weight = next_weight and max(next_weight, min_weight)
         is_explicit = bool(next_weight) and activity.is_explicit
-        if not self._is_due(heartbeat, header.manifest, kind, next_weight, is_explicit=is_explicit):
+        is_repeat = self._is_repeat(offerer, header.manifest, kind, next_weight, is_explicit=is_explicit)
+        if is_repeat and not self._is_repeat_due(offerer, heartbeat, header.manifest):
             return None
+        self._repeats.record_offer(heartbeat, self._block_count, is_repeat=is_repeat)
         step_weight, renewal_rounds = to_float(header.weight_units), self._compute_renewal_rounds(bool(entries))
         base = self._combine_bases(entries, step_weight) if entries else None
         step_count = context.state.progress[index].step_count
@@ -181,29 +192,41 @@ class Announcer:
         """It is repeated once for the next owner, since one that arrives during a transfer is lost."""
         if self._offered is not None:
             self._offered, self._withdrawn = None, heartbeat
-        elif self._withdrawn is not None and _has_other_owner(self._withdrawn, heartbeat):
+        elif self._withdrawn is not None and has_other_owner(self._withdrawn, heartbeat):
             self._withdrawn = None
         else:
             return None
         offer = offerer.create_offer(self._stripe_index, Manifest(), UploadKind(Lane.STEP), has_update=False)
         return replace(offer, announcement=Announcement())
 
-    def _is_due(
-        self, heartbeat: Heartbeat, manifest: Manifest, kind: UploadKind, next_weight: float, *, is_explicit: bool
+    def _is_repeat(
+        self, offerer: Offerer, manifest: Manifest, kind: UploadKind, next_weight: float, *, is_explicit: bool
     ) -> bool:
+        """Return whether the last offer has told the owner all that one with these values would."""
         if self._offered is None:
-            return True
-        offer, previous = self._offered
+            return False
+        offer = self._offered[0]
         sent = offer.announcement or Announcement()
         if (sent.next_weight, sent.is_explicit) != (next_weight, is_explicit):
+            return False
+        if not manifest:
+            return offer.step_weight <= next_weight
+        is_stopping = offer.capability is Capability.UNAVAILABLE
+        return (offer.manifest, offer.kind, offer.is_slow, is_stopping) == (
+            manifest,
+            kind,
+            offerer.is_slow,
+            offerer.is_stopping,
+        )
+
+    def _is_repeat_due(self, offerer: Offerer, heartbeat: Heartbeat, manifest: Manifest) -> bool:
+        if (
+            self._offered is None
+            or has_other_owner(self._offered[1], heartbeat)
+            or self._context.clock.is_due(self._renew_at)
+        ):
             return True
-        if manifest:
-            return previous is not heartbeat or (offer.manifest, offer.kind.model_digest) != (
-                manifest,
-                kind.model_digest,
-            )
-        is_outdated = _has_other_owner(previous, heartbeat) or offer.step_weight > next_weight
-        return is_outdated or self._context.clock.is_due(self._renew_at)
+        return bool(manifest) and self._repeats.is_repeat_due(offerer, heartbeat, self._block_count)
 
     def _compute_renewal_rounds(self, has_step: bool) -> int:
         activity, clock = self._activity, self._context.clock
@@ -218,7 +241,3 @@ class Announcer:
             return StepBase(self._context.state.progress[self._stripe_index].step_count, step_weight)
         oldest = min(bases, key=lambda each: each.step_count)
         return replace(oldest, announced_weight=max(each.announced_weight for each in bases))
-
-
-def _has_other_owner(first: Heartbeat, second: Heartbeat) -> bool:
-    return (first.account_id, first.owner.incarnation) != (second.account_id, second.owner.incarnation)

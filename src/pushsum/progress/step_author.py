@@ -181,6 +181,7 @@ class StepAuthor:
         return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(rms), needs_all_rows=needs_all_rows)
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
+        self._announcer.record_invitation()
         is_repeated = self._loan is not None and self._loan.collection_id == collection.collection_id
         if self._context.state.is_forked or (is_repeated and not self._count_lent_entries()):
             return None

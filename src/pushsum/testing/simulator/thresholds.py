@@ -19,7 +19,6 @@ _RULES: tuple[tuple[tuple[ModuleType, str, tuple[object, ...]], ...], ...] = (
         (collector, "_SMALL_COLLECTION_FRACTION", (1 / 8, 1 / 2)),
     ),
     ((ownership, "_MIN_SPREAD_MEMBER_COUNT", (4, 8)),),
-    ((collector, "_LARGE_MEMBER_COUNT", (4,)),),
     ((plan, "_MIN_BATCH_COUNTS", ((2, 4, 8),)), (plan, "SPARE_MEMBER_COUNT", (0, 2))),
     (
         (plan, "FAN_IN", (2,)),
