@@ -109,7 +109,7 @@ class StepWriter(Collector):
                 self._delayed_until = clock.now + _BURST_ROUNDS * clock.period_s
 
     def _count_expected_authors(self) -> int:
-        return len(self._trainers.list_responsive())
+        return self._trainers.compute_totals().count
 
     def _is_outdated(self, offer: EntryOffer) -> bool:
         progress = self._replica.progress
@@ -135,7 +135,7 @@ class StepWriter(Collector):
         A slow author has another block in any case, a stopping one cannot wait, and pairs needs no invitation.
         """
         progress, limit_rounds = self._replica.progress, self._context.settings.staleness_limit_rounds
-        min_step_count = progress.step_count - limit_rounds * len(self._trainers.list_responsive())
+        min_step_count = progress.step_count - limit_rounds * self._trainers.compute_totals().count
         base_step_counts = {
             each.author.peer_id: base.step_count
             for each in offers
@@ -186,11 +186,11 @@ class StepWriter(Collector):
             self._open[-1], self._lent_at = replace(self._open[-1], author_ids=slow_ids), self._context.clock.now
 
     def _count_fast_trainers(self) -> int:
-        return sum(not each.is_slow for each in self._trainers.list_responsive())
+        return self._trainers.compute_totals().fast_count
 
     def _predict_divisor(self, base_step_count: int) -> float:
-        weights = [each.weight for each in self._trainers.list_responsive()]
-        divisor = self._compute_divisor(sum(weights), len(weights))
+        totals = self._trainers.compute_totals()
+        divisor = self._compute_divisor(totals.weight, totals.count)
         return max(divisor, find_peak_weight(self._replica.progress.cohorts, base_step_count))
 
     def _pad_cohort(self, participants: Participants) -> float:

@@ -6,48 +6,57 @@
 | is silent, with a step that is announced or saved | blocks with a step whose base it may share, for K rounds |
 | has withdrawn, or is silent otherwise | no block |
 
-An offer costs one dict entry, and a block one pass over the table.
+Each trainer is a packed row. An offer replaces one, and a block or a total reads all of them as one array.
 """
 
-import heapq
+import struct
 from dataclasses import dataclass, replace
 
 import numpy as np
 
 from pushsum.accounts.branches import Progress
-from pushsum.accounts.cohorts import MAX_COHORT_WEIGHT, Cohort, find_first_cohort, find_peak_weight
-from pushsum.accounts.manifest import Manifest, unite_manifests
+from pushsum.accounts.cohorts import MAX_COHORT_WEIGHT, Cohort, StepBase, find_first_cohort, find_peak_weight
+from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.sums import SumHeader
+from pushsum.base.arrays import Array
 from pushsum.base.weights import MAX_JOINED_WEIGHT, to_float
 from pushsum.errors import ProtocolError
 from pushsum.overlay.clock import Clock
-from pushsum.wire.messages.offers import Announcement, EntryOffer
+from pushsum.wire.messages.offers import EntryOffer
 
 _MAX_TRAINER_COUNT = 200_000
-_ROW = np.dtype([("peer_id", "<u8"), ("weight", "<f8"), ("age_s", "<f4"), ("is_first", "?")])
-
-
-@dataclass(slots=True)
-class Trainer:
-    announcement: Announcement
-    received_at: float
-    silent_at: float
-    # Those of its saved steps.
-    manifest: Manifest
-    step_weight: float = 0.0
-    is_slow: bool = False
-    # By how much `step_weight` exceeds what the first block after its base has reserved for it.
-    excess_weight: float = 0.0
+_FIELD_FORMATS = {
+    "peer_id": "Q",
+    # That of its saved steps. A copy of a disk offers the steps that it has inherited under a new peer id.
+    "author_id": "Q",
+    "received_at": "d",
+    "silent_at": "d",
     # Once a block has found it silent, the latest base that it can have.
-    max_base_step_count: int | None = None
-
-    @property
-    def weight(self) -> float:
-        return max(self.step_weight, self.announcement.next_weight)
-
-    def is_pending(self, progress: Progress) -> bool:
-        """Return whether a step of it is known to be on its way, as opposed to expected."""
-        return self.announcement.is_explicit or bool(self.manifest and not self.manifest.overlaps(progress.manifest))
+    "max_base_step_count": "q",
+    "step_weight": "d",
+    # By how much `step_weight` exceeds what the first block after its base has reserved for it.
+    "excess_weight": "d",
+    "is_slow": "?",
+    # The rest is its `Announcement`.
+    "next_weight": "d",
+    "is_explicit": "?",
+    "is_first": "?",
+    "last_base_step_count": "q",
+    "base_step_count": "q",
+    "announced_weight": "d",
+    "is_first_base": "?",
+}
+_ROW = struct.Struct("<" + "".join(_FIELD_FORMATS.values()))
+_ROW_DTYPE = np.dtype([(name, f"<{code}") for name, code in _FIELD_FORMATS.items()])
+# Above every step count. It stands for an absent `max_base_step_count` or base.
+_UNLIMITED = 2**63 - 1
+_NO_BASE = StepBase(_UNLIMITED, 0.0)
+# A row of `TrainerList.data`. `remaining_s` is the time until the trainer counts as silent.
+_TRANSFER_DTYPE = np.dtype(
+    [("peer_id", "<u8"), ("weight", "<f8"), ("age_s", "<f4"), ("remaining_s", "<f4"), ("is_first", "?")]
+)
+# A running trainer announces itself to a new owner within this long, plus a timeout.
+_TRANSFER_ROUNDS = 2
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,33 +70,58 @@ class Participants:
     peer_ids: set[int]
 
 
+@dataclass(frozen=True, slots=True)
+class TrainerTotals:
+    """Of the trainers that are not silent."""
+
+    count: int
+    fast_count: int
+    weight: float
+
+
 class TrainerTable:
     def __init__(self, clock: Clock) -> None:
         self._clock = clock
-        # By peer id.
-        self._trainers: dict[int, Trainer] = {}
+        # Both are by peer id. The second has the trainers with saved steps.
+        self._rows: dict[int, bytes] = {}
+        self._manifests: dict[int, Manifest] = {}
 
     def record_offer(self, offer: EntryOffer, progress: Progress, timeout_s: float) -> None:
         """`timeout_s` is how long an offer may take to arrive."""
         if (announcement := offer.announcement) is None:
             return
-        previous, now = self._trainers.pop(offer.author.peer_id, None), self._clock.now
-        if not (offer.step_weight or announcement.next_weight) or len(self._trainers) >= _MAX_TRAINER_COUNT:
+        peer_id, manifest, now = offer.author.peer_id, offer.manifest, self._clock.now
+        previous = self._remove_trainer(peer_id)
+        if not (offer.step_weight or announcement.next_weight) or len(self._rows) >= _MAX_TRAINER_COUNT:
             return
-        silent_at = now + (announcement.renewal_rounds + 1) * self._clock.period_s + timeout_s
-        trainer = Trainer(announcement, now, silent_at, offer.manifest, offer.step_weight, offer.is_slow)
-        self._trainers[offer.author.peer_id] = trainer
-        if (base := announcement.base) is None or offer.step_weight <= base.announced_weight:
-            return
-        if previous and (previous.announcement.base, previous.step_weight) == (base, offer.step_weight):
-            trainer.excess_weight = previous.excess_weight
-        elif cohort := find_first_cohort(progress.cohorts, base.step_count):
-            reserved_weight = cohort.compute_reserved_weight(base.announced_weight, is_first=base.is_first)
-            trainer.excess_weight = max(0.0, offer.step_weight - reserved_weight)
+        author_id, base, excess_weight = peer_id, announcement.base or _NO_BASE, 0.0
+        if manifest:
+            author_id, self._manifests[peer_id] = int.from_bytes(_get_label_rows(manifest)[:8], "little"), manifest
+        if base is not _NO_BASE and offer.step_weight > base.announced_weight:
+            excess_weight = _compute_excess_weight(offer.step_weight, base, previous, progress)
+        self._rows[peer_id] = _ROW.pack(
+            peer_id,
+            author_id,
+            now,
+            now + (announcement.renewal_rounds + 1) * self._clock.period_s + timeout_s,
+            _UNLIMITED,
+            offer.step_weight,
+            excess_weight,
+            offer.is_slow,
+            announcement.next_weight,
+            announcement.is_explicit,
+            announcement.is_first,
+            announcement.last_base_step_count,
+            base.step_count,
+            base.announced_weight,
+            base.is_first,
+        )
 
-    def list_responsive(self) -> list[Trainer]:
-        now = self._clock.now
-        return [each for each in self._trainers.values() if now < each.silent_at]
+    def compute_totals(self) -> TrainerTotals:
+        rows = self._read_rows()
+        is_responsive = self._clock.now < rows["silent_at"]
+        count, slow_count = np.count_nonzero(is_responsive), np.count_nonzero(is_responsive & rows["is_slow"])
+        return TrainerTotals(int(count), int(count - slow_count), float(_compute_weights(rows)[is_responsive].sum()))
 
     def count_participants(self, header: SumHeader, base_step_count: int, progress: Progress) -> Participants:
         """Count the trainers for the block after `progress` with the steps in `header`.
@@ -95,110 +129,144 @@ class TrainerTable:
         `base_step_count` is the oldest base that the offers of its collection had.
         """
         self._expire_trainers(progress)
-        author_ids, block_weight = set(header.manifest.list_author_ids()), to_float(header.weight_units)
-        authors, others = list[Trainer](), dict[int, Trainer]()
-        for peer_id, trainer in self._trainers.items():
-            # A copy of a disk offers the steps that it has inherited under a new peer id.
-            if peer_id in author_ids or (trainer.manifest and trainer.manifest.list_author_ids()[0] in author_ids):
-                authors.append(trainer)
-            else:
-                others[peer_id] = trainer
-        bases = (base.step_count for each in authors if (base := each.announcement.base))
-        base_step_count = min(base_step_count, min(bases, default=base_step_count))
-        others = {
-            key: each
-            for key, each in others.items()
-            if each.max_base_step_count is None or base_step_count <= each.max_base_step_count
-        }
+        rows, author_ids = self._read_rows(), view_rows(_get_label_rows(header.manifest))[:, 0]
+        is_author = np.isin(rows["peer_id"], author_ids) | np.isin(rows["author_id"], author_ids)
+        authors, block_weight = rows[is_author], to_float(header.weight_units)
+        base_step_count = int(authors["base_step_count"].min(initial=base_step_count))
+        others = rows[~is_author & (base_step_count <= rows["max_base_step_count"])]
         cohort = _measure_first_steps(authors, progress.step_count)
-        weight = block_weight + sum(
-            max(each.step_weight, cohort.compute_reserved_weight(each.announcement.next_weight, is_first=True))
-            if each.announcement.is_first
-            else each.weight
-            for each in others.values()
-        )
+        weights = _compute_weights(others)
+        first_weights = np.minimum(others["next_weight"] * cohort.first_step_growth, cohort.max_first_step_weight)
+        weight = block_weight + float(np.maximum(weights, first_weights * others["is_first"]).sum())
         raised_weight, shared_weight = _weigh_later_steps(authors, block_weight)
-        reserved_fraction = max(1 - sum(each.excess_weight for each in authors) / block_weight, 1 / MAX_COHORT_WEIGHT)
+        reserved_fraction = max(1 - float(authors["excess_weight"].sum()) / block_weight, 1 / MAX_COHORT_WEIGHT)
         min_divisor = find_peak_weight(progress.cohorts, base_step_count) / reserved_fraction
         min_divisor = max(min_divisor, weight + shared_weight)
-        newest_base = _find_newest_base(authors, header.manifest, progress.step_count)
+        newest_base = self._find_newest_base(authors, header.manifest, progress.step_count)
         cohort = replace(cohort, step_count=newest_base, weight=min(weight + raised_weight, MAX_COHORT_WEIGHT))
-        return Participants(cohort, weight, min(min_divisor, MAX_COHORT_WEIGHT), author_ids | others.keys())
+        peer_ids = {*author_ids.tolist(), *others["peer_id"].tolist()}
+        return Participants(cohort, weight, min(min_divisor, MAX_COHORT_WEIGHT), peer_ids)
 
     def encode_pending(self, progress: Progress) -> bytes:
         """Return the trainers that the next owner must count even if they cannot reach it."""
-        self._remove_stale_trainers()
-        rows = [
-            (key, each.weight, self._clock.now - each.received_at, each.announcement.is_first)
-            for key, each in self._trainers.items()
-            if each.max_base_step_count is None and each.is_pending(progress)
-        ]
-        return np.array(rows, _ROW).tobytes()
+        rows, now = self._remove_stale_trainers(), self._clock.now
+        rows = rows[rows["max_base_step_count"] == _UNLIMITED]
+        rows = rows[self._find_pending(rows, progress)]
+        sent = np.empty(len(rows), _TRANSFER_DTYPE)
+        sent["peer_id"], sent["weight"], sent["is_first"] = rows["peer_id"], _compute_weights(rows), rows["is_first"]
+        sent["age_s"], sent["remaining_s"] = now - rows["received_at"], rows["silent_at"] - now
+        return sent.tobytes()
 
     def merge_pending(self, data: bytes, timeout_s: float) -> None:
         """Add the trainers from `encode_pending` that this table lacks. Raise ProtocolError if `data` is invalid."""
-        if len(data) % _ROW.itemsize:
-            raise ProtocolError(f"a list of trainers must have rows of {_ROW.itemsize} bytes, got {len(data)} bytes")
-        rows, now = np.frombuffer(data, _ROW), self._clock.now
-        if not ((rows["weight"] > 0) & (rows["weight"] <= MAX_JOINED_WEIGHT) & (rows["age_s"] >= 0)).all():
-            raise ProtocolError(f"a trainer must have a weight in (0, {MAX_JOINED_WEIGHT:g}] and an age_s of 0 or more")
-        silent_at, manifest = now + 2 * self._clock.period_s + timeout_s, Manifest()
-        for peer_id, weight, age_s, is_first in rows[: _MAX_TRAINER_COUNT - len(self._trainers)].tolist():
-            announcement = Announcement(weight, is_explicit=True, is_first=is_first)
-            self._trainers.setdefault(peer_id, Trainer(announcement, now - age_s, silent_at, manifest))
+        if len(data) % (size := _TRANSFER_DTYPE.itemsize):
+            raise ProtocolError(f"a list of trainers must have rows of {size} bytes, got {len(data)} bytes")
+        sent, now = np.frombuffer(data, _TRANSFER_DTYPE), self._clock.now
+        has_times = (sent["age_s"] >= 0) & np.isfinite(sent["remaining_s"])
+        if not ((sent["weight"] > 0) & (sent["weight"] <= MAX_JOINED_WEIGHT) & has_times).all():
+            raise ProtocolError(
+                f"a trainer must have a weight in (0, {MAX_JOINED_WEIGHT:g}], an age_s of 0 or more and a finite "
+                "remaining_s"
+            )
+        sent = sent[~np.isin(sent["peer_id"], self._read_rows()["peer_id"])][: _MAX_TRAINER_COUNT - len(self._rows)]
+        rows, max_remaining_s = np.zeros(len(sent), _ROW_DTYPE), _TRANSFER_ROUNDS * self._clock.period_s + timeout_s
+        rows["peer_id"] = rows["author_id"] = sent["peer_id"]
+        rows["max_base_step_count"] = rows["base_step_count"] = _UNLIMITED
+        rows["received_at"] = now - sent["age_s"].astype(np.float64)
+        rows["silent_at"] = now + np.minimum(sent["remaining_s"].astype(np.float64), max_remaining_s)
+        rows["next_weight"], rows["is_first"], rows["is_explicit"] = sent["weight"], sent["is_first"], True
+        self._write_rows(rows)
 
     def clear(self) -> None:
-        self._trainers = {}
+        self._rows, self._manifests = {}, {}
 
-    def _remove_stale_trainers(self) -> None:
-        now, limit_s = self._clock.now, self._clock.staleness_limit_s
-        self._trainers = {
-            key: each for key, each in self._trainers.items() if now < max(each.silent_at, each.received_at + limit_s)
-        }
+    def _read_rows(self) -> Array:
+        return np.frombuffer(b"".join(self._rows.values()), _ROW_DTYPE)
+
+    def _write_rows(self, rows: Array) -> None:
+        self._rows.update(zip(rows["peer_id"].tolist(), rows.view(f"V{_ROW.size}").tolist(), strict=True))
+
+    def _remove_trainer(self, peer_id: int) -> bytes | None:
+        self._manifests.pop(peer_id, None)
+        return self._rows.pop(peer_id, None)
+
+    def _remove_stale_trainers(self) -> Array:
+        """Return the rows that remain."""
+        rows, clock = self._read_rows(), self._clock
+        is_stale = clock.now >= np.maximum(rows["silent_at"], rows["received_at"] + clock.staleness_limit_s)
+        for peer_id in rows["peer_id"][is_stale].tolist():
+            self._remove_trainer(peer_id)
+        return rows[~is_stale] if is_stale.any() else rows
 
     def _expire_trainers(self, progress: Progress) -> None:
-        self._remove_stale_trainers()
-        now = self._clock.now
-        for peer_id, trainer in [(key, each) for key, each in self._trainers.items() if now >= each.silent_at]:
-            if trainer.max_base_step_count is None:
-                trainer.max_base_step_count = progress.step_count
-                if not trainer.is_pending(progress):
-                    del self._trainers[peer_id]
+        rows = self._remove_stale_trainers()
+        silent = rows[(self._clock.now >= rows["silent_at"]) & (rows["max_base_step_count"] == _UNLIMITED)]
+        silent["max_base_step_count"] = progress.step_count
+        self._write_rows(silent)
+        for peer_id in silent["peer_id"][~self._find_pending(silent, progress)].tolist():
+            self._remove_trainer(peer_id)
+
+    def _find_pending(self, rows: Array, progress: Progress) -> Array:
+        """Return for each of `rows` whether a step is known to be on its way, as opposed to expected."""
+        is_pending: Array = rows["is_explicit"].copy()
+        manifests = map(self._manifests.get, rows["peer_id"][~is_pending].tolist())
+        is_pending[~is_pending] = [each is not None and not each.overlaps(progress.manifest) for each in manifests]
+        return is_pending
+
+    def _find_newest_base(self, authors: Array, manifest: Manifest, step_count: int) -> int:
+        """Return the newest base of the steps in `manifest`, or `step_count` if one is in no offer of `authors`."""
+        manifests = map(self._manifests.get, authors["peer_id"].tolist())
+        offered = Manifest.from_parts((), b"".join([_get_label_rows(each) for each in manifests if each is not None]))
+        if offered | manifest.touched != offered:
+            return step_count
+        return min(step_count, int(authors["last_base_step_count"].max(initial=0)))
 
 
-def _find_newest_base(authors: list[Trainer], manifest: Manifest, step_count: int) -> int:
-    """Return the newest base of the steps in `manifest`, or `step_count` if one of them is in no offer of `authors`."""
-    offered, _ = unite_manifests(each.manifest.touched for each in authors)
-    if offered | manifest.touched != offered:
-        return step_count
-    return min(step_count, max(each.announcement.last_base_step_count for each in authors))
+def _get_label_rows(manifest: Manifest) -> bytes:
+    """Return `manifest.touched.data`, without creating an object for a manifest of whole entries."""
+    return manifest.touched.data if manifest.parts else manifest.data
 
 
-def _weigh_later_steps(authors: list[Trainer], block_weight: float) -> tuple[float, float]:
+def _compute_weights(rows: Array) -> Array:
+    weights: Array = np.maximum(rows["step_weight"], rows["next_weight"])
+    return weights
+
+
+def _compute_excess_weight(step_weight: float, base: StepBase, previous: bytes | None, progress: Progress) -> float:
+    """Return the `excess_weight` of a row. A repeated offer keeps that of the `previous` one."""
+    if previous is not None:
+        row = dict(zip(_FIELD_FORMATS, _ROW.unpack(previous), strict=True))
+        previous_base = StepBase(row["base_step_count"], row["announced_weight"], row["is_first_base"])
+        if (previous_base, row["step_weight"]) == (base, step_weight):
+            return float(row["excess_weight"])
+    if (cohort := find_first_cohort(progress.cohorts, base.step_count)) is None:
+        return 0.0
+    return max(0.0, step_weight - cohort.compute_reserved_weight(base.announced_weight, is_first=base.is_first))
+
+
+def _weigh_later_steps(authors: Array, block_weight: float) -> tuple[float, float]:
     """Return by how much the steps that `authors` have begun since their uploads outweigh those uploads.
 
     The second result has only those that may share their base with another author's step in the block.
     """
+    step_weights, last_counts = authors["step_weight"], authors["last_base_step_count"]
     # A step that is saved after an upload raises the `step_weight` of the next offer.
-    unsent_weight = max(0.0, sum(each.step_weight for each in authors) - block_weight)
-    newest = heapq.nlargest(2, authors, key=lambda each: each.announcement.last_base_step_count)
-    raised_weights, shared_weights = [], []
-    for author in (each for each in authors if each.step_weight):
-        raised_weights.append(author.weight - author.step_weight)
-        other, base = next((each for each in newest if each is not author), None), author.announcement.base
-        if other and base and base.step_count < other.announcement.last_base_step_count:
-            shared_weights.append(raised_weights[-1])
-    return sum(raised_weights) + unsent_weight, sum(shared_weights) + unsent_weight * bool(shared_weights)
+    unsent_weight = max(0.0, float(step_weights.sum()) - block_weight)
+    raised_weights = (_compute_weights(authors) - step_weights) * (step_weights > 0)
+    is_shared = np.zeros(len(authors), np.bool_)
+    if len(authors) > 1:
+        second_count, newest_count = np.partition(last_counts, -2)[-2:]
+        other_counts = np.where(last_counts == newest_count, second_count, newest_count)
+        is_shared = (step_weights > 0) & (authors["base_step_count"] < other_counts)
+    shared_weight = float(raised_weights[is_shared].sum()) + unsent_weight * bool(is_shared.any())
+    return float(raised_weights.sum()) + unsent_weight, shared_weight
 
 
-def _measure_first_steps(authors: list[Trainer], step_count: int) -> Cohort:
+def _measure_first_steps(authors: Array, step_count: int) -> Cohort:
     """Return a cohort without a weight. First announcements are often guesses, and then all in the same wrong unit."""
-    weights = [
-        (each.step_weight, base.announced_weight)
-        for each in authors
-        if (base := each.announcement.base) and base.is_first and base.step_count >= step_count
-    ]
-    saved_weight, announced_weight = sum(each for each, _ in weights), sum(each for _, each in weights)
+    first = authors[authors["is_first_base"] & (authors["base_step_count"] >= step_count)]
+    saved_weight, announced_weight = float(first["step_weight"].sum()), float(first["announced_weight"].sum())
     if not saved_weight > announced_weight > 0:
         return Cohort(step_count, 0.0)
-    return Cohort(step_count, 0.0, min(saved_weight / announced_weight, MAX_COHORT_WEIGHT), max(weights)[0])
+    growth = min(saved_weight / announced_weight, MAX_COHORT_WEIGHT)
+    return Cohort(step_count, 0.0, growth, float(first["step_weight"].max()))
