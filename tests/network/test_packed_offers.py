@@ -11,7 +11,7 @@ import pytest
 from pushsum.accounts.cohorts import MAX_COHORT_WEIGHT, StepBase
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
-from pushsum.accounts.sums import MAX_HEIGHT, Lane
+from pushsum.accounts.sums import Lane
 from pushsum.base.contacts import Contact
 from pushsum.base.weights import MAX_JOINED_WEIGHT, MAX_UNITS
 from pushsum.errors import ProtocolError
@@ -23,7 +23,7 @@ from pushsum.wire.packed_offers import decode_offers, encode_offers
 from pushsum.wire.validation import check_message
 from tests.fuzzing import limit_memory, mutate_bytes
 
-STRIPE_COUNT = 3
+STRIPE_COUNT, MAX_HEIGHT = 3, 2**62
 MINIMAL = EntryOffer(
     0, Contact(1, 2, None), Manifest(), UploadKind(Lane.UPDATE), Capability.UNAVAILABLE, 0, False, False
 )

@@ -100,7 +100,7 @@ class Manifest:
             return False
         smaller, larger = (self, other) if len(self.data) < len(other.data) else (other, self)
         if len(smaller.data) * _MIN_SEARCH_RATIO <= len(larger.data):
-            return any(starmap(larger.count_labels, _ROW.iter_unpack(smaller.data)))
+            return any(starmap(larger._has_any_label, _ROW.iter_unpack(smaller.data)))
         # If any two ranges overlap, so do two that are consecutive in sorted order.
         data = self.data + other.data
         if len(data) <= _MAX_LOOP_SIZE_BYTES:
@@ -170,6 +170,12 @@ class Manifest:
         if not self.parts:
             return Manifest(self.data)
         return Manifest(_unite_rows(self.data + np.frombuffer(self.parts, "<u8").reshape(-1, 5)[:, :3].tobytes()))
+
+    def _has_any_label(self, author_id: int, start: int, stop: int) -> bool:
+        if not (row_count := self._count_rows_before(author_id, stop)):
+            return False
+        last_author_id, _, last_stop = self._get_row(row_count - 1)
+        return last_author_id == author_id and last_stop > start
 
     def _get_row(self, index: int) -> tuple[int, ...]:
         return _ROW.unpack_from(self.data, index * _ROW.size)

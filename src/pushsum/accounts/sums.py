@@ -18,8 +18,7 @@ from pushsum.errors import ProtocolError
 from pushsum.tensors.arithmetic import iterate_chunks
 
 Identifier = Annotated[int, Range(0, 2**63 - 1)]
-MAX_HEIGHT = 2**62
-Height = Annotated[int, Range(0, MAX_HEIGHT)]
+Height = Annotated[int, Range(0, 2**62)]
 WeightUnits = Annotated[int, Range(0, MAX_UNITS)]
 # An upgrade adds entries that take back weight. The total of a stripe stays positive.
 SignedWeightUnits = Annotated[int, Range(-MAX_UNITS, MAX_UNITS)]

@@ -213,10 +213,12 @@ class Connections:
         if address is None or sender.contact.address is None or remote_host is None or is_loopback(remote_host):
             return contact
         host, port = split_address(address)
+        if not is_loopback(host):
+            return contact
         outcome = self.dials.get_outcome(address)
         has_answered = outcome is not None and outcome.peer_id == contact.peer_id
         is_local_peer = own_address and not is_wildcard(own_address) and is_loopback(split_address(own_address)[0])
-        if not is_loopback(host) or has_answered or is_local_peer:
+        if has_answered or is_local_peer:
             return contact
         return replace(contact, address=join_address(split_address(sender.contact.address)[0], port))
 

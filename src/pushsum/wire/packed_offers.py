@@ -6,10 +6,10 @@ A row is `_HEAD`, followed by the six byte strings whose sizes it has. See docs/
 import struct
 import zlib
 from collections.abc import Iterable, Iterator
+from functools import lru_cache
 
-from pushsum.accounts.cohorts import MAX_COHORT_WEIGHT, StepBase
+from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.sums import MAX_HEIGHT
 from pushsum.base.constraints import compile_check
 from pushsum.base.contacts import Contact
 from pushsum.base.weights import MAX_JOINED_WEIGHT, MAX_UNITS
@@ -21,16 +21,18 @@ from pushsum.wire.messages.offers import MAX_OFFER_COUNT, Announcement, EntryOff
 RoutedOffer = tuple[EntryOffer, int]
 
 # The fields that most rows share come first, so that zlib finds one long match for them.
-_HEAD = struct.Struct("<HBHBIQQIIIBIIdddIQQ")
+_HEAD = struct.Struct("<HBHBIIIBIIIQQdddIQQ")
 _HAS_UPDATE, _IS_SLOW, _MAY_LEND, _NEEDS_ALL_ROWS = 1, 2, 4, 8
 _HAS_ANNOUNCEMENT, _IS_EXPLICIT, _IS_FIRST, _HAS_BASE, _IS_FIRST_BASE = 16, 32, 64, 128, 256
+_ANNOUNCEMENT_FLAGS = _IS_EXPLICIT | _IS_FIRST | _HAS_BASE | _IS_FIRST_BASE
+_MAX_CACHED_ANNOUNCEMENT_COUNT = 2048
 _MAX_ROWS_SIZE_BYTES = 4 << 20
 _MAX_RENEWAL_ROUNDS = 2**32 - 1
 # zlib's level, method, window bits and memory level. Its defaults clear 256 kB for each list.
 _COMPRESSION_PARAMETERS = 2, zlib.DEFLATED, 12, 5
 _CAPABILITIES = tuple(Capability)
 _NO_ANNOUNCEMENT, _NO_BASE = Announcement(), StepBase(0, 0.0)
-_check_offer = compile_check(EntryOffer)
+_check_offer, _check_announcement = compile_check(EntryOffer), compile_check(Announcement)
 
 
 def encode_offers(offers: Iterable[RoutedOffer]) -> Iterator[OfferList]:
@@ -100,18 +102,18 @@ def _encode_row(offer: EntryOffer, hop_count: int) -> bytes:
         hop_count,
         flags,
         offer.capability,
-        min(announcement.renewal_rounds, _MAX_RENEWAL_ROUNDS),
-        base.step_count,
-        announcement.last_base_step_count,
         len(manifest.data),
         len(manifest.parts),
         len(offer.step_levels),
         len(divisor),
         len(address),
         len(rendezvous),
-        offer.step_weight,
+        min(announcement.renewal_rounds, _MAX_RENEWAL_ROUNDS),
+        base.step_count,
+        announcement.last_base_step_count,
         announcement.next_weight,
         base.announced_weight,
+        offer.step_weight,
         offer.position,
         author.incarnation,
         author.peer_id,
@@ -122,20 +124,16 @@ def _encode_row(offer: EntryOffer, hop_count: int) -> bytes:
 def _decode_row(data: bytes, offset: int, groups: tuple[OfferGroup, ...], offers: list[RoutedOffer]) -> int:
     """Append the offer at `offset` to `offers`, and return the end of its row, which may be beyond that of `data`."""
     fields = _HEAD.unpack_from(data, offset)
-    group_index, hop_count, flags, capability, renewal_rounds, step_count, last_step_count = fields[:7]
-    data_size, parts_size, levels_size, divisor_size, address_size, rendezvous_size = fields[7:13]
-    step_weight, next_weight, announced_weight, position, incarnation, peer_id = fields[13:]
+    group_index, hop_count, flags, capability = fields[:4]
+    data_size, parts_size, levels_size, divisor_size, address_size, rendezvous_size = fields[4:10]
+    announced, (step_weight, position, incarnation, peer_id) = fields[10:15], fields[15:]
     start = offset + _HEAD.size
     manifest = Manifest(data[start : (start := start + data_size)], data[start : (start := start + parts_size)])
     step_levels = data[start : (start := start + levels_size)]
     divisor_units = int.from_bytes(data[start : (start := start + divisor_size)], "little")
     address = data[start : (start := start + address_size)].decode(errors="replace")
     rendezvous = data[start : (start := start + rendezvous_size)].decode(errors="replace")
-    group, announcement = groups[group_index], None
-    if flags & _HAS_ANNOUNCEMENT:
-        base = StepBase(step_count, announced_weight, flags & _IS_FIRST_BASE > 0) if flags & _HAS_BASE else None
-        is_explicit, is_first = flags & _IS_EXPLICIT > 0, flags & _IS_FIRST > 0
-        announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_step_count)
+    group = groups[group_index]
     offer = EntryOffer(
         group.stripe_index,
         Contact(peer_id, incarnation, address or None, rendezvous or None),
@@ -151,19 +149,24 @@ def _decode_row(data: bytes, offset: int, groups: tuple[OfferGroup, ...], offers
         group.base_heights,
         flags & _MAY_LEND > 0,
         step_levels,
-        announcement,
+        _decode_announcement(flags & _ANNOUNCEMENT_FLAGS, *announced) if flags & _HAS_ANNOUNCEMENT else None,
         flags & _NEEDS_ALL_ROWS > 0,
     )
     manifest.check_invariants()
-    is_in_range = (
-        0 <= step_weight <= MAX_JOINED_WEIGHT
-        and 0 <= next_weight <= MAX_JOINED_WEIGHT
-        and 0 <= announced_weight <= MAX_COHORT_WEIGHT
-        and step_count <= MAX_HEIGHT >= last_step_count
-        and divisor_units <= MAX_UNITS
-    )
-    if not is_in_range:
+    if not (0 <= step_weight <= MAX_JOINED_WEIGHT and divisor_units <= MAX_UNITS):
         # This is slower, and names the field.
         _check_offer(offer, group.stripe_index + 1)
     offers.append((offer, hop_count))
     return int(start)
+
+
+@lru_cache(maxsize=_MAX_CACHED_ANNOUNCEMENT_COUNT)
+def _decode_announcement(
+    flags: int, renewal_rounds: int, step_count: int, last_step_count: int, next_weight: float, announced_weight: float
+) -> Announcement:
+    """Trainers with equal weights and bases share the result, which saves checks and garbage collection."""
+    base = StepBase(step_count, announced_weight, flags & _IS_FIRST_BASE > 0) if flags & _HAS_BASE else None
+    is_explicit, is_first = flags & _IS_EXPLICIT > 0, flags & _IS_FIRST > 0
+    announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_step_count)
+    _check_announcement(announcement, 0)
+    return announcement
