@@ -8,6 +8,7 @@ The core neither verifies nor stores a document. The driver takes each delivery,
 """
 
 from collections.abc import Iterable
+from dataclasses import replace
 
 from pushsum.base.documents import DocumentKind, SignedDocument, compute_name_serial_number
 from pushsum.errors import ProtocolError
@@ -25,6 +26,7 @@ class DocumentGossip:
         self._connections = connections
         # Newest first.
         self._installed: list[SignedDocument] = []
+        self._inventory = _EMPTY_INVENTORY
         # By connection id, the last inventory.
         self._remote_inventories: dict[int, DocumentInventory] = {}
         self._unverified: list[tuple[int, DocumentDelivery]] = []
@@ -40,6 +42,7 @@ class DocumentGossip:
         known_keys = set(map(_get_key, self._installed))
         if new_documents := [each for each in installed if _get_key(each) not in known_keys]:
             self._installed = installed
+            self._inventory = DocumentInventory(tuple(map(self._get_number, DocumentKind)), False, self._list_digests())
             for connection in self._connections.list_all():
                 self._send_inventory(connection, needs_reply=self._has_other_documents(connection))
         return new_documents
@@ -101,13 +104,13 @@ class DocumentGossip:
 
     def _has_other_documents(self, connection: Connection) -> bool:
         inventory = self._remote_inventories.get(connection.connection_id, _EMPTY_INVENTORY)
-        return any(
+        return inventory != self._inventory and any(
             number != self._get_number(kind) or self._find_missing_document(kind, inventory)
             for kind, number in zip(DocumentKind, inventory.numbers, strict=False)
         )
 
     def _send_inventory(self, connection: Connection, *, needs_reply: bool) -> None:
-        inventory = DocumentInventory(tuple(map(self._get_number, DocumentKind)), needs_reply, self._list_digests())
+        inventory = replace(self._inventory, needs_reply=True) if needs_reply else self._inventory
         self._connections.send(connection, inventory, resets_idle_time=False)
 
 

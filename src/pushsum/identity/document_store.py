@@ -153,9 +153,10 @@ class DocumentStore:
 
     def find_revocation_list(self, *identities: Identity) -> SignedDocument | None:
         """Return a list that revokes the certificate or the name of one of `identities`."""
-        return next(
-            (each for each in self._documents if any(_is_revoked_by(other, each) for other in identities)), None
-        )
+        for document in self._documents:
+            if document.serial_numbers and any(_is_revoked_by(each, document) for each in identities):
+                return document
+        return None
 
     def verify_document(self, document: SignedDocument) -> None:
         """Raise CredentialsError unless the authority signed `document`, or StorageError if that cannot be checked."""

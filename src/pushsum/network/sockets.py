@@ -11,7 +11,7 @@ from pushsum.base.hosts import Scope, get_scope
 
 _IS_APPLE = sys.platform in ("darwin", "ios")
 _IS_LINUX = sys.platform in ("linux", "android")
-_MSG_NOSIGNAL = 0 if _IS_APPLE else socket.MSG_NOSIGNAL
+_MSG_NOSIGNAL = 0 if _IS_APPLE else int(socket.MSG_NOSIGNAL)
 # Options that the `socket` module does not name: one of Apple's, and the others of Linux.
 _SO_NOSIGPIPE = 0x1022
 _IP_MTU_DISCOVER, _IP_PMTUDISC_DONT = 10, 0

@@ -116,7 +116,8 @@ class BatchProcessor(Generic[CoreT]):
         # The start of the last burst, and its end unless a further update comes first.
         self._burst = -math.inf, -math.inf
         # Whether a call may have changed the core after its last full `advance`.
-        self._has_written = True
+        self.has_written = True
+        self._applied_documents: list[SignedDocument] = []
 
     @property
     def _slow_round_period_s(self) -> float:
@@ -137,7 +138,7 @@ class BatchProcessor(Generic[CoreT]):
         refused_ids: list[int] = []
         is_in_burst, is_timer_batch = self._update_burst(events, calls, now), not (events or calls)
         self.core.record_bytes_sent(bytes_sent)
-        has_new_documents = self.core.apply_documents(self._documents.list_documents(), now)
+        has_new_documents = self._apply_documents(now)
         events.reverse()
         while events:
             # Popping frees each frame as soon as the core is done with it.
@@ -150,23 +151,31 @@ class BatchProcessor(Generic[CoreT]):
             with contextlib.suppress(StorageError):
                 self._documents.save_documents()
         has_writing_call = not all(each.is_read_only for each in calls)
-        if not (is_timer_batch or has_writing_call or self._has_written):
+        if not (is_timer_batch or has_writing_call or self.has_written):
             self.core.advance_if_changed(now)
         elif not is_in_burst:
             self.core.advance(now)
-        self._has_written = has_writing_call
+        self.has_written = has_writing_call
         for call in calls:
             self._poll_call(call, now)
         # A small update and its upload then share one sync. A large one gets its receipt first.
         is_small = self.core.schema.size <= MAX_INLINE_PARAMETER_COUNT
         if calls and is_small and self.core.phase == "active" and self.core.get_deadline() <= now:
             self.core.advance(now)
-            for call in calls:
-                if not call.is_finished:
-                    self._poll_call(call, now)
+            pending = [each for each in calls if not each.is_finished]
+            self.has_written = not all(each.is_read_only for each in pending)
+            for call in pending:
+                self._poll_call(call, now)
         effects = self.core.take_effects()
         self._save_effects(effects)
         return BatchOutput(has_new_documents, effects.openings, effects.sends, refused_ids + effects.closes)
+
+    def _apply_documents(self, now: float) -> bool:
+        """Return whether any document is new to the core."""
+        if (documents := self._documents.list_documents()) == self._applied_documents:
+            return False
+        self._applied_documents = list(documents)
+        return self.core.apply_documents(documents, now)
 
     def _update_burst(self, events: list[NetworkEvent], calls: list[Call], now: float) -> bool:
         """Start, extend or end a burst. Return whether this batch continues one, and so only saves its updates."""
@@ -208,7 +217,7 @@ class BatchProcessor(Generic[CoreT]):
                 self._refuse_connection(connection_id, str(error), refused_ids, now)
             else:
                 _logger.warning("%s", error)
-        return self.core.apply_documents(self._documents.list_documents(), now)
+        return self._apply_documents(now)
 
     def _handle_event(self, event: NetworkEvent, refused_ids: list[int], now: float) -> None:
         connection_id = event.connection_id

@@ -34,6 +34,11 @@ class BatchEncoder:
         self._slowdown = slowdown
         self._budget = budget
 
+    @property
+    def needs_batch_for_reads(self) -> bool:
+        """Whether the core can be outdated before its deadline, since it has yet to advance or to be throttled."""
+        return self._processor.has_written or self._budget is not None
+
     def get_deadline(self) -> float:
         """Return the latest time at which to run the next batch."""
         resume_time = self._budget.schedule.compute_resume_time() if self._budget else math.inf

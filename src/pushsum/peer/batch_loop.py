@@ -61,6 +61,8 @@ class BatchLoop:
         self._timer_deadline = math.inf
         self._started_at = -math.inf
         self._has_new_call = False
+        # True between two batches, when all that the core has done is saved.
+        self._is_idle = False
         self._is_stopping = asyncio.Event()
         self._stop_reason = _CLOSED_REASON
         self._error_type: type[PushsumError] = PeerUnavailableError
@@ -83,6 +85,13 @@ class BatchLoop:
         self._has_new_call = True
         self._wakeup.set()
         return future
+
+    async def read_core(self, read: Callable[[ShareCore, float], T]) -> T:
+        """Return the result of `read`, which must be brief and change nothing. It needs a batch only if one is due."""
+        now, is_idle = read_clock(), self._is_idle and not self._wakeup.is_set()
+        if is_idle and now < self._timer_deadline and not self._encoder.needs_batch_for_reads:
+            return read(self._encoder.core, now)
+        return await self.submit_call(read, is_read_only=True)
 
     def check_running(self) -> None:
         if self._is_stopping.is_set():
@@ -113,7 +122,9 @@ class BatchLoop:
                 if self._wakeup.is_set():
                     # Waiting for a set event does not yield, and the loop must still serve sockets and other tasks.
                     await asyncio.sleep(0)
+                self._is_idle = True
                 await self._wakeup.wait()
+                self._is_idle = False
                 await self._collect_events()
         except StorageError as error:
             self._fail(type(error), f"the peer has stopped, and acknowledged nothing unsaved: {error}")

@@ -201,7 +201,7 @@ class PeerDriver:
         return await self._batches.submit_call(submit, may_start_burst=is_alone and not as_step)
 
     async def get_receipt(self, update_id: str) -> Receipt | None:
-        return await self._batches.submit_call(lambda core, _: core.get_receipt(update_id), is_read_only=True)
+        return await self._batches.read_core(lambda core, _: core.get_receipt(update_id))
 
     async def get_join_receipt(self) -> JoinReceipt:
         return await self._batches.submit_call(lambda core, _: core.get_join_receipt())
@@ -237,7 +237,7 @@ class PeerDriver:
                     raise
         receipt = None
         if mixed_after is not None:
-            receipt = await self._batches.submit_call(lambda core, _: find_receipt(core, mixed_after))
+            receipt = await self._batches.read_core(lambda core, _: find_receipt(core, mixed_after))
         update_index = 0 if receipt is None else receipt.update_index
 
         def poll(core: ShareCore, now: float) -> Estimate | Pending:
@@ -249,6 +249,7 @@ class PeerDriver:
             poll,
             timeout_s,
             lambda core, now: f"{describe_wait(update_index)}: {describe_connectivity(core, now)}",
+            is_read_only=True,
         )
 
     async def fetch_partner_estimate(self, timeout_s: float) -> Estimate:
@@ -276,11 +277,10 @@ class PeerDriver:
             status = core.get_status(now)
             return self._budget.schedule.complete_status(status, now) if self._budget else status
 
-        status = await self._batches.submit_call(poll, is_read_only=True)
-        counters = status.counters | self._transport.counters | self._store.counters
-        return dataclasses.replace(
-            status, counters=counters, credentials_error=self.documents.describe_credentials_error()
-        )
+        status = await self._batches.read_core(poll)
+        status.counters.update(self._transport.counters | self._store.counters)
+        error = self.documents.describe_credentials_error()
+        return status if error is None else dataclasses.replace(status, credentials_error=error)
 
     async def record_metric(self, name: str, value: float, example_count: float, metric_id: str | None) -> None:
         await self._batches.submit_call(lambda core, _: core.record_metric(name, value, example_count, metric_id))
@@ -472,6 +472,7 @@ class PeerDriver:
         timeout_name: str = "timeout_s",
         *,
         restarts_on_progress: bool = False,
+        is_read_only: bool = False,
     ) -> T:
         """Poll until there is a result. The timeout is decided inside a batch, so that it cannot race a result.
 
@@ -488,7 +489,7 @@ class PeerDriver:
         try:
             while True:
                 try:
-                    return await self._batches.submit_call(poll_until_deadline, deadline)
+                    return await self._batches.submit_call(poll_until_deadline, deadline, is_read_only=is_read_only)
                 except PeerTimeoutError:
                     if restarts_on_progress:
                         deadline = self._core.progressed_at + float(timeout_s)

@@ -30,6 +30,8 @@ from pushsum.tensors.schema import TensorSchema
 T = TypeVar("T")
 _THREAD_EXIT_TIMEOUT_S = 10.0
 _INTERRUPT_CHECK_INTERVAL_S = 0.2
+# Only a call that races a `stop` in a signal handler can be left without a result.
+_CLOSED_CHECK_INTERVAL_S = 1.0
 
 
 class Peer(FrontEnd):
@@ -175,8 +177,11 @@ class _LoopThread:
 
         def start_task() -> None:
             self._tasks.add(task := self._loop.create_task(create_coroutine()))
-            task.add_done_callback(self._tasks.discard)
-            task.add_done_callback(finished.put)
+            task.add_done_callback(finish_task)
+
+        def finish_task(task: asyncio.Task[T]) -> None:
+            self._tasks.discard(task)
+            finished.put(task)
 
         # The loop raises RuntimeError if a signal handler has closed it after the check.
         with self._lock, contextlib.suppress(RuntimeError):
@@ -184,7 +189,9 @@ class _LoopThread:
                 self._loop.call_soon_threadsafe(start_task)
         while is_accepted and not (self._loop.is_closed() and finished.empty()):
             try:
-                task = finished.get(timeout=_INTERRUPT_CHECK_INTERVAL_S)
+                task = finished.get(
+                    timeout=_INTERRUPT_CHECK_INTERVAL_S if interrupt_event else _CLOSED_CHECK_INTERVAL_S
+                )
             except queue.Empty:
                 if interrupt_event is not None and interrupt_event.is_set():
                     raise PeerTimeoutError("interrupt_event was set before the peer had opened") from None
