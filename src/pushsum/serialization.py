@@ -9,6 +9,7 @@ Both directions check every value against its annotation, so nothing is written 
 A tag is the member's index in its union. Renaming anything, appending a member to a union, or appending a field that
 has a default therefore keeps the format. Disk format 1 used class names as tags, which still decode.
 A last field with the metadata `{"is_serialized": False}` is omitted, and decodes as its default.
+In remote data, a long bytes field with the metadata `{"row_size_bytes": n}` is `[buffer]`, from `pack_columns`.
 
 Remote data may come from a later release, so fields after a dataclass's last known one are ignored there. In stored
 data they are an error, since the next snapshot would drop them.
@@ -32,6 +33,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from pushsum.base.arrays import Buffer
+from pushsum.base.columns import MIN_PACKED_ROW_COUNT, pack_columns, unpack_columns
 
 T = TypeVar("T")
 # id(buffer) -> (index, buffer). A buffer that a value names several times is written once.
@@ -56,6 +58,13 @@ _PLAIN_TYPES = (int, str, bool)
 
 class DecodeError(ValueError):
     """The data is not a serialized value of the expected type."""
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class _Table:
+    """Stands for the annotation of a bytes field that has rows."""
+
+    row_size_bytes: int
 
 
 class Serializer(Generic[T]):
@@ -143,6 +152,8 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
     origin, arguments = typing.get_origin(annotation), typing.get_args(annotation)
     if annotation in _PLAIN_TYPES:
         return (lambda value, _: _check_type(value, annotation)), (lambda tree, _: _check_type(tree, annotation))
+    if isinstance(annotation, _Table):
+        return partial(_encode_table, annotation.row_size_bytes), partial(_decode_table, annotation.row_size_bytes)
     if isinstance(annotation, typing.NewType):
         return _compile(annotation.__supertype__, is_remote)
     if annotation is Any:
@@ -174,6 +185,7 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
     names = [field.name for field in fields]
     required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
     hints = typing.get_type_hints(annotation)
+    hints |= {each.name: _Table(size) for each in fields if is_remote and (size := each.metadata.get("row_size_bytes"))}
     get_values = attrgetter(*names) if len(names) > 1 else lambda value: [getattr(value, name) for name in names]
     return _compile_product(tuple(hints[name] for name in names), required_count, get_values, annotation, is_remote)
 
@@ -293,6 +305,16 @@ def _add_buffer(value: Buffer, buffers: _Buffers) -> int:
     # Empty bytes are not always one object, and equal values should have equal encodings.
     value = b"" if type(value) is bytes and not value else value
     return buffers.setdefault(id(value), (len(buffers), value))[0]
+
+
+def _encode_table(row_size_bytes: int, value: bytes, buffers: _Buffers) -> Any:
+    if len(value) < MIN_PACKED_ROW_COUNT * row_size_bytes or len(value) % row_size_bytes:
+        return _add_buffer(value, buffers)
+    return [_add_buffer(pack_columns(value, row_size_bytes), buffers)]
+
+
+def _decode_table(row_size_bytes: int, tree: Any, buffers: list[memoryview]) -> bytes:
+    return unpack_columns(buffers[tree[0]], row_size_bytes) if type(tree) is list else bytes(buffers[tree])
 
 
 def _encode_array(value: Any, buffers: _Buffers) -> Any:

@@ -11,6 +11,7 @@ from typing import NewType
 import numpy as np
 
 from pushsum.base.arrays import Array, Buffer
+from pushsum.base.columns import MIN_PACKED_ROW_COUNT, pack_columns, unpack_columns
 from pushsum.base.weights import MAX_JOINED_WEIGHT, UNITS_PER_WEIGHT
 from pushsum.errors import ProtocolError
 
@@ -27,6 +28,8 @@ _ID, _WEIGHT_LOW, _WEIGHT_HIGH, _VERSIONS, _STEP_WEIGHT, _PEER_ID, _GENERATION_H
 _MIN_WORD_COUNT, _MAX_WORD_COUNT = -(-_ROW.size // 8), -(-(_ROW.size + _MAX_NAME_LENGTH) // 8)
 _MAX_NAME_VERSION = 2**16 - 1
 MAX_JOIN_VERSION = 2**32 - 1
+# Added to the `word_count` at the end of a list whose columns are packed.
+_PACKED_FLAG = 0x80
 # An odd factor for each word of a row. The constants are those of SplitMix64.
 _WORD_FACTORS = np.arange(1, 2 * _MAX_WORD_COUNT, 2, dtype=np.uint64) * np.uint64(0x9E3779B97F4A7C15)
 _MIX_FACTOR = np.uint64(0xBF58476D1CE4E5B9)
@@ -299,10 +302,24 @@ def encode_joins(joins: Mapping[JoinId, Join]) -> bytes:
     return packed.data + bytes([packed.word_count]) if packed else b""
 
 
+def pack_joins(joins: JoinMap) -> bytes:
+    """Return an encoding for the wire, which for many joins has about a third of the size of `encode_joins`."""
+    if len(joins) < MIN_PACKED_ROW_COUNT:
+        return encode_joins(joins)
+    return pack_columns(joins.data, 8 * joins.word_count) + bytes([joins.word_count + _PACKED_FLAG])
+
+
 def decode_joins(data: Buffer) -> JoinMap:
+    """Invert `encode_joins` or `pack_joins`, or raise ProtocolError."""
     if not len(data):
         return JoinMap()
-    joins = JoinMap(bytes(data[:-1]), data[-1])
+    if _MIN_WORD_COUNT <= (word_count := data[-1] - _PACKED_FLAG) <= _MAX_WORD_COUNT:
+        try:
+            joins = JoinMap(unpack_columns(data[:-1], 8 * word_count), word_count)
+        except ValueError as error:
+            raise ProtocolError(f"a list of joins is malformed: {error}") from error
+    else:
+        joins = JoinMap(bytes(data[:-1]), data[-1])
     joins.check_invariants()
     return joins
 

@@ -4,7 +4,7 @@ import struct
 from bisect import bisect_left, bisect_right
 from collections import deque
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise, starmap
 from typing import Self
@@ -46,7 +46,7 @@ class Manifest:
     sorted, and one author's ranges are nonempty, disjoint and not adjacent.
     """
 
-    data: bytes = b""
+    data: bytes = field(default=b"", metadata={"row_size_bytes": _ROW.size})
     # The entries of which the set has only some units, from `encode_parts`. A complete entry moves to `data`.
     parts: bytes = b""
 
@@ -89,6 +89,8 @@ class Manifest:
             return self or other
         if self.parts and other.parts:
             return Manifest.from_parts(decode_parts(self.parts + other.parts), self.data + other.data)
+        if not (self.parts or other.parts) and (data := _extend_rows(self.data, other.data)) is not None:
+            return Manifest(data)
         return Manifest._from_union(self.data + other.data, self.parts or other.parts)
 
     def overlaps(self, other: "Manifest") -> bool:
@@ -106,6 +108,10 @@ class Manifest:
         if len(data) <= _MAX_LOOP_SIZE_BYTES:
             rows = pairwise(sorted(_ROW.iter_unpack(data)))
             return any(row[0] == previous[0] and row[1] < previous[2] for previous, row in rows)
+        rows, later_rows = view_rows(larger.data), view_rows(smaller.data)
+        last_rows = rows.take(_find_last_rows(rows, later_rows), axis=0)
+        if ((last_rows[:, 0] != later_rows[:, 0]) | (last_rows[:, 2] <= later_rows[:, 1])).all():
+            return False
         author_ids, starts, stops = _sort_rows(view_rows(data), 1).T
         return bool(((author_ids[1:] == author_ids[:-1]) & (starts[1:] < stops[:-1])).any())
 
@@ -150,7 +156,10 @@ class Manifest:
 
     def list_author_ids(self) -> list[int]:
         """Return the distinct author ids in ascending order."""
-        return list(dict.fromkeys(view_rows(self.touched.data)[:, 0].tolist()))
+        author_ids = view_rows((self.touched if self.parts else self).data)[:, 0]
+        if len(self.data) <= _MAX_LOOP_SIZE_BYTES:
+            return list(dict.fromkeys(author_ids.tolist()))
+        return list(author_ids[np.append(True, author_ids[1:] != author_ids[:-1])].tolist())
 
     def check_invariants(self) -> None:
         """Raise ProtocolError unless `data` and `parts` are canonical."""
@@ -201,6 +210,25 @@ def unite_manifests(manifests: Iterable[Manifest]) -> tuple[Manifest, bool]:
 
 def view_rows(data: bytes) -> Array:
     return np.frombuffer(data, "<u8").reshape(-1, 3)
+
+
+def _find_last_rows(rows: Array, others: Array) -> Array:
+    """Return for each of `others` the index of its author's last row in `rows`, or of another author's if none."""
+    indexes: Array = rows[:, 0].searchsorted(others[:, 0], "right") - 1
+    return indexes
+
+
+def _extend_rows(data: bytes, added: bytes) -> bytes | None:
+    """Return the union if `data` is long and each `added` row continues its author's last, as a block's usually do."""
+    if len(data) <= _MAX_LOOP_SIZE_BYTES or len(added) > len(data):
+        return None
+    rows, added_rows = view_rows(data), view_rows(added)
+    last_rows = rows.take(indexes := _find_last_rows(rows, added_rows), axis=0)
+    if ((last_rows[:, 0] != added_rows[:, 0]) | (last_rows[:, 2] != added_rows[:, 1])).any():
+        return None
+    rows = rows.copy()
+    rows[:, 2][indexes] = added_rows[:, 2]
+    return rows.tobytes()
 
 
 def _sort_rows(rows: Array, column: int) -> Array:

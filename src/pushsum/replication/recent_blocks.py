@@ -1,9 +1,11 @@
 """The latest blocks of one stripe, from which a neighbor that is slightly behind catches up."""
 
+from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from pushsum.accounts.account import Block
 from pushsum.accounts.branches import StepBlock
+from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Heights, Lane
 
 B = TypeVar("B", Block, StepBlock)
@@ -11,14 +13,17 @@ _MAX_BLOCK_COUNT = 64
 
 
 class RecentBlocks(Generic[B]):
-    def __init__(self, max_size_bytes: int) -> None:
-        """`max_size_bytes` is about the size of the whole account or branch, which replaces more blocks than that."""
-        self._max_size_bytes = max_size_bytes
+    def __init__(self, values_size_bytes: int, get_manifest: Callable[[], Manifest]) -> None:
+        """The arguments describe the whole account or branch, which replaces blocks of more than its size."""
+        self._values_size_bytes = values_size_bytes
+        self._get_manifest = get_manifest
         # By account or chain id and height, oldest first, each with its encoded mass.
         self.by_key: dict[tuple[int, int], tuple[B, bytes]] = {}
 
     def add_block(self, key: tuple[int, int], block: B, data: bytes) -> None:
-        blocks, max_size_bytes = self.by_key, max(len(data), self._max_size_bytes)
+        # On the wire, a manifest has about half of its size.
+        state_size_bytes = self._values_size_bytes + len(self._get_manifest().data) // 2
+        blocks, max_size_bytes = self.by_key, max(len(data), state_size_bytes)
         blocks[key] = block, data
         while len(blocks) > _MAX_BLOCK_COUNT or sum(len(each) for _, each in blocks.values()) > max_size_bytes:
             del blocks[next(iter(blocks))]

@@ -27,8 +27,13 @@ class ReplicaServer:
         self._context = context
         self._uplink = uplink
         self._stripe = stripe = context.state.stripes[stripe_index]
-        self.recent_blocks = RecentBlocks[Block](_ACCOUNT_BYTES_PER_VALUE * stripe.size)
-        self.recent_step_blocks = RecentBlocks[StepBlock](estimate_branch_size_bytes(context.state.schema, stripe))
+        state = context.state
+        self.recent_blocks = RecentBlocks[Block](
+            _ACCOUNT_BYTES_PER_VALUE * stripe.size, lambda: state.accounts[stripe_index].final_header.manifest
+        )
+        self.recent_step_blocks = RecentBlocks[StepBlock](
+            estimate_branch_size_bytes(state.schema, stripe), lambda: state.progress[stripe_index].manifest
+        )
         # The first branch, if this run has built it from its own model.
         self.origin: Origin | None = None
         # The flag is whether the stripe has a branch, which removes the joined models from an account.

@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from pushsum.accounts.joins import Join, JoinId, JoinMap, decode_joins, encode_joins, mark_trainers
+from pushsum.accounts.joins import Join, JoinId, JoinMap, decode_joins, encode_joins, mark_trainers, pack_joins
 from pushsum.accounts.manifest import view_rows
 from pushsum.accounts.records import JoinsMerged
 from pushsum.base.arrays import Array
@@ -128,7 +128,7 @@ class JoinGossip:
                 request.refuse()
                 return
             self._large_replies.append(request)
-        request.send_reply(Confirmation(), [encode_joins(differing)])
+        request.send_reply(Confirmation(), [pack_joins(differing)])
 
     def build_digests_request(self) -> JoinDigestsRequest:
         return JoinDigestsRequest(self._choose_bucket_count())
@@ -288,7 +288,7 @@ class _Flood:
             received = self._received.get(neighbor.contact.peer_id)
             joins = unsent.select_rows(_find_absent(digests, np.concatenate(received))) if received else unsent
             for start in range(0, len(joins), _MAX_MESSAGE_JOIN_COUNT):
-                data = encode_joins(joins.select_rows(slice(start, start + _MAX_MESSAGE_JOIN_COUNT)))
+                data = pack_joins(joins.select_rows(slice(start, start + _MAX_MESSAGE_JOIN_COUNT)))
                 self._context.connections.send(neighbor.connection, JoinList(data))
         self._unsent, self._received = JoinMap(), {}
 
