@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from pushsum.accounts.joins import Join, encode_joins
+from pushsum.accounts.joins import Join, JoinMap, pack_joins
 from pushsum.base import tuning
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.testing.simulator.traffic import find_body
@@ -127,4 +127,4 @@ def test_many_joins_reach_every_peer_at_a_few_copies_each():
     assert all(len(each.state.replica.joins) == 24 + 3000 for each in swarm.list_running())
     link_count = sum(each.is_linked for name in names for each in get_node(swarm, name).overlay.connections) // 2
     # Without its record of the senders, the flood crosses each link 1.8 times.
-    assert sum(sent_sizes) < 1.55 * link_count * len(encode_joins(joins))
+    assert sum(sent_sizes) < 1.55 * link_count * len(pack_joins(JoinMap.from_mapping(joins)))
