@@ -108,8 +108,8 @@ class Manifest:
         if len(data) <= _MAX_LOOP_SIZE_BYTES:
             rows = pairwise(sorted(_ROW.iter_unpack(data)))
             return any(row[0] == previous[0] and row[1] < previous[2] for previous, row in rows)
-        rows, later_rows = view_rows(larger.data), view_rows(smaller.data)
-        last_rows = rows.take(_find_last_rows(rows, later_rows), axis=0)
+        earlier_rows, later_rows = view_rows(larger.data), view_rows(smaller.data)
+        last_rows = earlier_rows.take(_find_last_rows(earlier_rows, later_rows), axis=0)
         if ((last_rows[:, 0] != later_rows[:, 0]) | (last_rows[:, 2] <= later_rows[:, 1])).all():
             return False
         author_ids, starts, stops = _sort_rows(view_rows(data), 1).T
