@@ -143,7 +143,7 @@ def test_an_upload_counts_once_if_its_author_meets_a_copy_of_its_owner(keeps_ide
 
 
 @for_each_mixing
-@for_each_restore_of_an_owner
+@pytest.mark.parametrize("keeps_identity", [False, True])
 def test_an_upload_counts_once_after_both_copies_of_its_owner_have_left(keeps_identity, mixing):
     swarm = create_fork_with_lost_upload("abcd", mixing, keeps_identity)
     swarm.devices["d"].start()
