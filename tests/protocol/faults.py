@@ -22,11 +22,11 @@ def expect_failure(reason, raises=AssertionError):
 
 
 def find_phase(swarm, message):
-    """Return one of `PHASES`, or "handover", or None for any other message."""
+    """Return one of `PHASES`, or "unmask", or "handover", or None for any other message."""
     if isinstance(message, OfferList):
         return "offer"
     if isinstance(body := find_body(message), MemberRequest | MassRequest):
-        return "invitation" if isinstance(body, MemberRequest) else "mask"
+        return "invitation" if isinstance(body, MemberRequest) else "unmask" if body.is_unmasking else "mask"
     return next((kind for kind, size in swarm.traffic.list_payloads(message) if size and kind != "control"), None)
 
 
@@ -50,6 +50,21 @@ def wait_for_phase(swarm, phase, *, is_lost=False, updates=None):
     wait_until(swarm, lambda: any(each[2] == phase for each in sent))
     swarm.network.intercept = None
     return next(each[:2] for each in sent if each[2] == phase)
+
+
+def pause_at_first(swarm, body_type):
+    """Pause the first peer without a stripe that is sent a call with `body_type`, and return its device."""
+    paused, owners = [], list_owners(swarm)
+
+    def watch_message(sender, receiver, message):
+        if not paused and receiver not in owners and isinstance(find_body(message), body_type):
+            paused.append(swarm.devices[receiver])
+            paused[0].pause()
+        return message
+
+    swarm.network.intercept = watch_message
+    wait_until(swarm, lambda: paused)
+    return paused[0]
 
 
 def drop_messages(swarm, message_type):

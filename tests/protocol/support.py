@@ -90,6 +90,10 @@ def wait_for_delivery(swarm, kind, *, is_lost):
     return ends
 
 
+def are_published(swarm, names):
+    return all(swarm.devices[each].node.core.node.engine.is_update_published(1) for each in names)
+
+
 def list_owners(swarm):
     return [device.name for device in swarm.list_running() if device.get_status().owned_stripe_count]
 

@@ -1,13 +1,15 @@
-"""The aggregator's side of one batch: it forms a ring of the members that answer, and adds their masked uploads.
+"""The aggregator's side of one batch: it forms a chain of the members that answer, and adds their masked uploads.
 
 | State | Waits for | Next |
 |---|---|---|
 | INVITING | each `MemberReply` | UPLOADING; FINISHED if too few have answered |
-| UPLOADING | each mass | FINISHED; REFINING if the sum has wrapped; once, INVITING without the members that failed |
+| UPLOADING | each mass | UNMASKING, or FINISHED without masks; once, INVITING without the members that failed |
+| UNMASKING | the seed of the last member's own mask | FINISHED; REFINING if the sum has wrapped |
 | REFINING | each refinement | FINISHED; once, REFINING |
 
-The masks cancel only in the sum of the whole ring, so failed uploads reveal nothing, and the next attempt has new
-masks. A failed refinement ends the batch, since this peer already knows most of the sum of its members.
+In the first two states, a late member counts as failed. Its upload may still arrive, but the sum of all uploads has the
+last member's own mask. So the aggregator cannot subtract the sum of the next attempt from it. A failure in the other
+states ends the batch, since this peer may then know the sum of its members.
 """
 
 import enum
@@ -15,15 +17,18 @@ from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
 
+import numpy as np
+
 from pushsum.accounts.sums import Sum, SumHeader, decode_mass
-from pushsum.aggregation.stragglers import StragglerWatch, needs_persistent_calls, start_collection_call
+from pushsum.aggregation.stragglers import StragglerWatch
+from pushsum.aggregation.uploader import PUBLIC_SEED
 from pushsum.base.contacts import Contact
 from pushsum.base.weights import to_float
-from pushsum.codec.masked_sums import REFINEMENT_PRIMES, MaskedSum, plan_format
+from pushsum.codec.masked_sums import REFINEMENT_PRIMES, MaskedSum, MaskedUpload, plan_format
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
 from pushsum.roster.limit_checks import check_upload
-from pushsum.rpc.calls import Call
+from pushsum.rpc.calls import Call, CallState
 from pushsum.wire.messages.batches import MaskPlan, MassRequest, MemberReply, MemberRequest, Refinement
 from pushsum.wire.messages.collections import Collection
 from pushsum.wire.messages.shares import CallBody
@@ -34,6 +39,7 @@ _MAX_ATTEMPT_COUNT = 2
 class _State(enum.Enum):
     INVITING = enum.auto()
     UPLOADING = enum.auto()
+    UNMASKING = enum.auto()
     REFINING = enum.auto()
     FINISHED = enum.auto()
 
@@ -68,40 +74,74 @@ class BatchTask:
         self._bounds = context.get_bounds(collection)
         self._attempt_count = 0
         self._calls: list[Call[CallBody]] = []
-        # After INVITING: the header and the request of each call's member, and their sum if they are masked.
-        self._members: list[tuple[SumHeader, MassRequest]] = []
+        # After INVITING: each member with its header and its request, and the sum of masked uploads.
+        self._members: list[tuple[Contact, SumHeader, MassRequest]] = []
         self._masked_sum: MaskedSum | None = None
+        # From UNMASKING on: the zeros whose masks cancel those at both ends of the chain.
+        self._closing_upload: MaskedUpload | None = None
         self.result: Sum | None = None
-        self._stragglers = StragglerWatch(context, collection.kind.lane)
         self._invite_members(members)
 
     def advance(self) -> None:
-        # A refinement is small, and the batch cannot be repeated after it.
-        if self._state is not _State.REFINING:
-            self._stragglers.cancel_silent_calls(self._calls, len(self._calls))
+        if self._state in (_State.INVITING, _State.UPLOADING):
+            self._drop_late_members()
         if self._state is _State.INVITING and all(call.is_finished for call in self._calls):
             self._request_masses()
-        while self._state in (_State.UPLOADING, _State.REFINING):
+        while self._state not in (_State.INVITING, _State.FINISHED):
             remaining = [call.contact for call in self._calls if not call.is_finished or len(call.payloads) == 1]
             if self._masked_sum is not None and len(remaining) < len(self._calls):
                 self._repeat_batch(remaining)
-            elif all(call.is_finished for call in self._calls):
-                self._add_uploads()
-            else:
+            elif not all(call.is_finished for call in self._calls):
                 break
+            elif self._state is _State.UNMASKING:
+                self._unmask_sum()
+            else:
+                self._add_uploads()
 
     def cancel(self) -> None:
         for call in self._calls:
             if not call.is_finished:
                 call.cancel()
 
-    def _start_call(self, contact: Contact, body: CallBody) -> Call[CallBody]:
-        return start_collection_call(self._context, self._collection, contact, body)
+    def _start_calls(self, state: _State, bodies: Sequence[tuple[Contact, CallBody]]) -> None:
+        self._state = state
+        self._stragglers = StragglerWatch(self._context, self._collection, 0)
+        self._calls = [self._context.calls.start_call(contact, body) for contact, body in bodies]
 
     def _invite_members(self, members: Sequence[Contact]) -> None:
-        self._state = _State.INVITING
         self._attempt_count += 1
-        self._calls = [self._start_call(each, MemberRequest(self._collection)) for each in members]
+        self._start_calls(_State.INVITING, [(each, MemberRequest(self._collection)) for each in members])
+
+    def _drop_late_members(self) -> None:
+        """Cancel the calls that are late, unless a full batch needs them. This peer's own upload takes no time."""
+        context, collection = self._context, self._collection
+        remote = [each for each in self._calls if each.contact.peer_id != context.state.peer_id]
+        pending = [each for each in remote if not each.is_finished]
+        is_overdue = self._stragglers.is_overdue(sum(each.reply is not None for each in remote), len(pending))
+        missing = [each for each in remote if each.state is CallState.FAILED] + pending * is_overdue
+        if collection.keeps_members and any(map(self._may_be_busy, missing)):
+            context.counters["stragglers_dropped"] += len(missing)
+            self._repeat_batch([])
+        elif is_overdue and not self._needs_members(pending):
+            context.counters["stragglers_dropped"] += len(pending)
+            self.cancel()
+
+    def _may_be_busy(self, call: Call[CallBody]) -> bool:
+        """Return False if the callee has stopped, or its host does not answer."""
+        connections, contact = self._context.connections, call.contact
+        dial = connections.dials.get(contact.address)
+        if (dial and dial.has_reached_host) or connections.requests.has_timed_out(contact.peer_id, contact.incarnation):
+            return True
+        return not call.is_finished and (contact.address is None or connections.get_by_contact(contact) is not None)
+
+    def _needs_members(self, pending: Sequence[Call[CallBody]]) -> bool:
+        """Return whether the batch can be full with the callees of `pending`, but not without them."""
+        min_count = self._context.settings.min_aggregation_count * self._context.has_masked_batches
+        if self._state is _State.INVITING:
+            count = sum(isinstance(each.reply, MemberReply) and each.reply.has_update for each in self._calls)
+        else:
+            count = self._members[0][2].update_count - len(pending)
+        return count < min_count <= count + len(pending)
 
     def _repeat_batch(self, members: Sequence[Contact]) -> None:
         self.cancel()
@@ -121,17 +161,19 @@ class BatchTask:
         if not ring or is_too_small:
             self._finish(Sum())
             return
-        self._state, self._calls, self._members = _State.UPLOADING, [], []
+        self._members = []
         self._masked_sum = None if batch_format is None else MaskedSum(self._bounds, batch_format)
         batch_id, keys = context.rng.getrandbits(63), [reply.public_key for _, reply in ring]
+        # A batch of metrics closes its chain to a ring, since a stopping peer has no time for UNMASKING.
+        keys = [b"", *keys, b""] if self._collection.metric_layout is None else [keys[-1], *keys, keys[0]]
         segment_counts = _count_segment_updates(ring)
         for index, (contact, reply) in enumerate(ring):
             masks = None
             if batch_format is not None:
-                masks = MaskPlan(batch_id, batch_format, keys[index - 1], keys[(index + 1) % len(keys)])
+                masks = MaskPlan(batch_id, batch_format, keys[index], keys[index + 2])
             request = MassRequest(self._collection, update_count, masks, segment_counts[index])
-            self._members.append((reply.header, request))
-            self._calls.append(self._start_call(contact, request))
+            self._members.append((contact, reply.header, request))
+        self._start_calls(_State.UPLOADING, [(contact, request) for contact, _, request in self._members])
 
     def _form_ring(self) -> tuple[list[tuple[Contact, MemberReply]], bytes | None]:
         """Return the members whose uploads can be added, and the format of their masks unless they have none."""
@@ -141,6 +183,8 @@ class BatchTask:
             if isinstance(call.reply, MemberReply) and not call.reply.header.manifest.overlaps(header.manifest):
                 ring.append((call.contact, call.reply))
                 header += call.reply.header
+        # This peer knows the first member's outer mask, and must not know the last one's.
+        ring.sort(key=lambda member: member[0].peer_id != self._context.state.peer_id)
         settings = self._context.settings
         if settings.small_batch_policy == "hold" and self._collection.kind.needs_full_batch:
             # The others would refuse their MassRequest, and each refusal can cost the batch an attempt.
@@ -155,10 +199,8 @@ class BatchTask:
 
     def _is_connected(self, call: Call[CallBody]) -> bool:
         """A member may stop while the batch waits for another. It would make the attempt fail, after a timeout."""
-        context = self._context
-        if call.contact.peer_id == context.state.peer_id or needs_persistent_calls(context, self._collection.kind.lane):
-            return True
-        return context.connections.get_by_contact(call.contact) is not None
+        is_local = call.contact.peer_id == self._context.state.peer_id
+        return is_local or self._context.connections.get_by_contact(call.contact) is not None
 
     def _is_permitted(self, call: Call[CallBody]) -> bool:
         """Return whether the member's certificate allows the header in its reply. If not, close its connection."""
@@ -188,7 +230,7 @@ class BatchTask:
 
     def _add_uploads(self) -> None:
         masked_sum, total = self._masked_sum, Sum()
-        for call, (header, _) in zip(self._calls, self._members, strict=True):
+        for call, (_, header, _) in zip(self._calls, self._members, strict=True):
             if len(call.payloads) != 1:
                 continue
             try:
@@ -197,25 +239,40 @@ class BatchTask:
                 else:
                     add = masked_sum.add_upload if self._state is _State.UPLOADING else masked_sum.add_refinement
                     add(call.payloads[0])
-                    total += Sum(header)
             except ProtocolError as error:
                 self._context.refuse_peer(call.contact, error)
                 self._repeat_batch([each.contact for each in self._calls if each is not call])
                 return
-        if masked_sum is not None and (frame_bitmap := masked_sum.find_wrapped_frames()):
-            self._request_refinements(masked_sum.refinement_count, frame_bitmap)
-            return
-        self._context.counters.update(batches_summed=1, shares_received=sum(len(each.payloads) for each in self._calls))
-        self._finish(total if masked_sum is None else Sum(total.header, masked_sum.compute_values()))
+        if masked_sum is None:
+            self._finish_sum(total, sum(len(each.payloads) for each in self._calls))
+        elif self._state is _State.UPLOADING and self._collection.metric_layout is None:
+            contact, _, request = self._members[-1]
+            self._start_calls(_State.UNMASKING, [(contact, replace(request, is_unmasking=True))])
+        else:
+            self._check_sum(masked_sum)
 
-    def _request_refinements(self, refinement_index: int, frame_bitmap: bytes) -> None:
-        if refinement_index == len(REFINEMENT_PRIMES):
+    def _unmask_sum(self) -> None:
+        masked_sum, masks = self._masked_sum, self._members[-1][2].masks
+        assert masked_sum is not None and masks is not None, "only a masked batch is in the state UNMASKING"
+        seeds = PUBLIC_SEED, self._calls[0].payloads[0]
+        self._closing_upload = MaskedUpload(np.zeros(self._bounds[-1]), self._bounds, masks.batch_format, seeds)
+        masked_sum.add_upload(self._closing_upload.encode())
+        self._check_sum(masked_sum)
+
+    def _check_sum(self, masked_sum: MaskedSum) -> None:
+        if not (frame_bitmap := masked_sum.find_wrapped_frames()):
+            header = sum((each for _, each, _ in self._members), SumHeader())
+            self._finish_sum(Sum(header, masked_sum.compute_values()), len(self._members))
+        elif masked_sum.refinement_count == len(REFINEMENT_PRIMES) or self._closing_upload is None:
             # No sum of valid uploads wraps this often.
             self._repeat_batch([])
-            return
-        self._context.counters["batches_refined"] += 1
-        self._state, refinement = _State.REFINING, Refinement(refinement_index, frame_bitmap)
-        self._calls = [
-            self._start_call(call.contact, replace(request, refinement=refinement))
-            for call, (_, request) in zip(self._calls, self._members, strict=True)
-        ]
+        else:
+            self._context.counters["batches_refined"] += 1
+            refinement = Refinement(masked_sum.refinement_count, frame_bitmap)
+            masked_sum.add_refinement(self._closing_upload.encode_refinement(refinement.refinement_index, frame_bitmap))
+            bodies = [(contact, replace(request, refinement=refinement)) for contact, _, request in self._members]
+            self._start_calls(_State.REFINING, bodies)
+
+    def _finish_sum(self, total: Sum, share_count: int) -> None:
+        self._context.counters.update(batches_summed=1, shares_received=share_count)
+        self._finish(total)

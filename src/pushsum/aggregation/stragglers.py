@@ -1,61 +1,51 @@
-"""Gives up early on the last callees of a task, if they are silent.
+"""Decides when a batch, a subtree or a holder goes on without its last callees.
 
-A collection waits for all its peers, and in a large swarm some of them vanish in every round. Waiting for their
-connections to time out would delay every block. A wrong guess costs only a round for the authors below that callee.
-That holds only for steps, whose next block is due anyway. A few late updates would need a block of their own, which
-costs every peer a download and hides them in no batch. So the calls for those are persistent instead: among thousands
-of peers, one is always too busy to answer within a timeout.
+Lateness is relative to the other callees, so a silent peer, a starved one and one on a slow link are treated alike, and
+nobody is late if all are slow. Each level waits longer than the one below it, which therefore drops its straggler
+first. A wrong guess costs only time: the authors below that callee join a later batch. See journal/block-drafts.md.
 """
 
-from collections.abc import Sequence
+import math
 
-from pushsum.accounts.sums import Lane
-from pushsum.aggregation.plan import SPARE_MEMBER_COUNT
-from pushsum.base.contacts import Contact
+from pushsum.aggregation import plan
 from pushsum.roster.context import Context
-from pushsum.rpc.calls import Call
 from pushsum.wire.messages.collections import Collection
-from pushsum.wire.messages.shares import CallBody
 
-# In a smaller swarm, few collections lose a peer.
-_MIN_MEMBER_COUNT = 64
-# In failure timeouts: the wait for the answer to a ping or a dial, and for a punch and then a tunnel.
-_SILENCE_TIMEOUTS, _ROUTE_TIMEOUTS = 0.25, 0.75
-
-
-def needs_persistent_calls(context: Context, lane: Lane) -> bool:
-    return lane not in (Lane.STEP, Lane.METRIC) and context.state.join_totals.member_count >= _MIN_MEMBER_COUNT
+# The wait after half of the callees have answered, over the time that they took.
+_ELAPSED_RATIO = 1.0
+# What each level adds to that wait, in base timeouts.
+_LEVEL_TIMEOUTS = 1 / 16
 
 
-def start_collection_call(context: Context, collection: Collection, contact: Contact, body: CallBody) -> Call[CallBody]:
-    return context.calls.start_call(contact, body, is_persistent=needs_persistent_calls(context, collection.kind.lane))
+def count_levels(batch_count: int) -> int:
+    """Return the number of levels that add the sums of `batch_count` batches."""
+    return max(1, math.ceil(math.log(max(1, batch_count), plan.FAN_IN)))
 
 
 class StragglerWatch:
-    def __init__(self, context: Context, lane: Lane) -> None:
+    """Watches calls that start now. The calls to the members of a batch have the `level` 0."""
+
+    def __init__(self, context: Context, collection: Collection, level: int) -> None:
         self._context = context
-        self._lane = lane
-        # When each straggler was last asked for a sign of life.
-        self._probed_at: dict[Call[CallBody], float] = {}
+        self._timeout_s = collection.straggler_timeout_s
+        self._level = level
+        self._started_at = context.clock.now
+        self._deadline: float | None = None
 
-    def cancel_silent_calls(self, calls: Sequence[Call[CallBody]], total_count: int) -> None:
-        """`calls` has at least the unfinished ones of the task's `total_count` calls."""
-        context, unfinished = self._context, [each for each in calls if not each.is_finished]
-        is_large = context.state.join_totals.member_count >= _MIN_MEMBER_COUNT
-        if self._lane is Lane.STEP and is_large and len(unfinished) <= min(SPARE_MEMBER_COUNT, total_count - 1):
-            for call in unfinished:
-                if call.contact.peer_id != context.state.peer_id and self._is_silent(call):
-                    call.cancel()
-                    context.counters["stragglers_dropped"] += 1
-
-    def _is_silent(self, call: Call[CallBody]) -> bool:
+    def is_overdue(self, answered_count: int, pending_count: int) -> bool:
+        """Return whether `pending_count` calls are late, if `answered_count` similar ones have been answered."""
         clock, connections = self._context.clock, self._context.connections
-        connection, timeouts = connections.get_by_contact(call.contact), connections.timeouts
-        probed_at = self._probed_at.get(call)
-        if connection is not None and (probed_at is None or connection.heard_at >= probed_at):
-            self._probed_at.pop(call, None)
-            if not clock.is_due(connection.heard_at + timeouts.recently_heard_s):
+        if self._timeout_s is None or not pending_count:
+            return False
+        level_s = _LEVEL_TIMEOUTS * connections.timeouts.base_s
+        if self._deadline is None:
+            if answered_count < pending_count:
                 return False
-            connections.ping(connection)
-        timeout_count = _SILENCE_TIMEOUTS if connection is not None or call.contact.address else _ROUTE_TIMEOUTS
-        return clock.is_due(self._probed_at.setdefault(call, clock.now) + timeout_count * timeouts.failure_s)
+            wait_s = _ELAPSED_RATIO * (clock.now - self._started_at) + self._timeout_s + self._level * level_s
+            self._deadline = clock.now + wait_s
+        # After a pause of this peer, replies may be waiting in its sockets.
+        return clock.is_due(max(self._deadline, clock.now - connections.requests.uptime_s + level_s))
+
+    def raise_level(self) -> None:
+        """Watch calls of the next level, which have started at the same time."""
+        self._level, self._deadline = self._level + 1, None

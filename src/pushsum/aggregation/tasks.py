@@ -14,7 +14,7 @@ from typing import Protocol
 from pushsum.accounts.sums import Sum, decode_mass, encode_mass
 from pushsum.aggregation.batch import BatchTask
 from pushsum.aggregation.plan import plan_children
-from pushsum.aggregation.stragglers import StragglerWatch, start_collection_call
+from pushsum.aggregation.stragglers import StragglerWatch, count_levels
 from pushsum.base.arrays import Bounds
 from pushsum.base.contacts import Contact
 from pushsum.errors import ProtocolError
@@ -55,6 +55,10 @@ class EpochLeader(Protocol):
     def list_epochs(self, stripe_index: int) -> tuple[Epoch, ...]: ...
 
 
+def _has_sum(call: Call[CallBody]) -> bool:
+    return isinstance(call.reply, SumReply) and bool(call.reply.header.manifest)
+
+
 def _add_reply(context: Context, total: Sum, call: Call[CallBody], bounds: Bounds) -> Sum:
     """Return `total` plus the sum in the finished `call`, unless that is missing, malformed or overlaps `total`."""
     if not isinstance(call.reply, SumReply) or len(call.payloads) != 1 or not call.reply.header.manifest:
@@ -82,19 +86,25 @@ class SubtreeTask:
         self._context = context
         self._bounds = context.get_bounds(collection)
         children = plan_children(batches, context.contact.peer_id, context.rng)
-        self._calls = [
-            start_collection_call(context, collection, contact, SumRequest(collection, group))
-            for contact, group in children
-        ]
-        self._child_count, self._stragglers = len(children), StragglerWatch(context, collection.kind.lane)
+        self._calls = [context.calls.start_call(contact, SumRequest(collection, group)) for contact, group in children]
+        self.stragglers = StragglerWatch(context, collection, count_levels(len(batches)))
+        self._summed_count = 0
         self._total = Sum()
         self.result: Sum | None = None
 
-    def advance(self) -> None:
-        self._stragglers.cancel_silent_calls(self._calls, self._child_count)
+    def advance(self, other_summed_count: int = 0) -> None:
+        """`other_summed_count` other subtrees of the collection have finished, and so show when a child is late."""
+        self._add_replies()
+        if self.stragglers.is_overdue(self._summed_count + other_summed_count, len(self._calls)):
+            self._context.counters["stragglers_dropped"] += len(self._calls)
+            self.cancel()
+            self._add_replies()
+
+    def _add_replies(self) -> None:
         for call in self._calls:
             if call.is_finished:
                 self._total = _add_reply(self._context, self._total, call, self._bounds)
+                self._summed_count += _has_sum(call)
         self._calls = [call for call in self._calls if not call.is_finished]
         if not self._calls:
             self.result = self._total
@@ -144,11 +154,11 @@ class HolderTask:
         if self._finished_at is not None:
             return
         if self._share is None:
-            self._subtree.advance()
+            self._subtree.advance(sum(map(_has_sum, self._calls)))
             if self._subtree.result is None:
                 return
             self._share = self._begin_step(self._subtree.result)
-        while self._calls and self._calls[0].is_finished:
+        while self._calls and self._try_finish_step(self._share):
             self._step_index += 1
             self._share = self._begin_step(_add_reply(self._context, self._share, self._calls.pop(0), self._bounds))
         if not self._calls:
@@ -166,12 +176,21 @@ class HolderTask:
     def _begin_step(self, share: Sum) -> Sum:
         if self._calls:
             self._halves[self._step_index] = share
+            self._subtree.stragglers.raise_level()
         return share
+
+    def _try_finish_step(self, share: Sum) -> bool:
+        """Return whether the partner's half has arrived, has failed, or is late beside this holder's own `share`."""
+        call = self._calls[0]
+        if not call.is_finished and self._subtree.stragglers.is_overdue(bool(share.manifest), 1):
+            self._context.counters["stragglers_dropped"] += 1
+            call.cancel()
+        return call.is_finished
 
     def _request_half(self, step_index: int) -> Call[CallBody]:
         partner_index = self._plan.holder_index ^ 1 << step_index
         request = HalfRequest(self._plan.collection.collection_id, partner_index, step_index)
-        return start_collection_call(self._context, self._plan.collection, self._plan.holders[partner_index], request)
+        return self._context.calls.start_call(self._plan.holders[partner_index], request)
 
 
 class Tasks:

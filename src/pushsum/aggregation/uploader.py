@@ -2,9 +2,11 @@
 
 author <-- MemberRequest -- aggregator      replies with the header of its entries, and its mask key
 author <-- MassRequest ---- aggregator      commits the upload, and replies with the masked mass
+author <-- MassRequest ---- aggregator      only the last member: replies with the seed of its own mask
 author <-- MassRequest ---- aggregator      only if the sum has wrapped: replies with a refinement of that mass
 """
 
+import hashlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 
@@ -24,6 +26,8 @@ from pushsum.wire.messages.shares import CallBody
 
 # A batch of slow members takes several rounds, and its aggregator asks for a refinement only then.
 _REFINEMENT_ROUNDS = 30
+# The first member of a batch subtracts the mask of this seed, which the aggregator knows.
+PUBLIC_SEED = b"pushsum public mask"
 # A member has one upload at a time for each lane, and one more that it has lent.
 _Queue = tuple[Lane, bool]
 
@@ -67,11 +71,19 @@ class Uploader:
         self._promised: dict[_Queue, tuple[Collection, Upload, FixedPoint]] = {}
         # The last masked upload of each queue, and the time until which it is kept for refinements.
         self._sent: dict[_Queue, tuple[MaskPlan, MaskedUpload, float]] = {}
+        # The `collector_id` and the `sequence_number` of each queue's last invitation.
+        self._latest: dict[_Queue, tuple[int, int]] = {}
 
     def remove_expired_uploads(self) -> None:
         self._sent = {queue: each for queue, each in self._sent.items() if self._context.clock.now < each[2]}
 
     def handle_member_request(self, request: Request[CallBody], collection: Collection) -> None:
+        # A peer that resumes after a pause may still run a collection that its owner has given up.
+        collector_id, sequence_number = self._latest.get(_get_queue(collection), (0, 0))
+        if collection.collector_id == collector_id and collection.sequence_number < sequence_number:
+            request.refuse()
+            return
+        self._latest[_get_queue(collection)] = collection.collector_id, collection.sequence_number
         self._promised.pop(_get_queue(collection), None)
         upload = self._sources[collection.kind.lane](collection)
         if upload is None or not _fits_collection(upload.kind, collection.kind):
@@ -88,12 +100,8 @@ class Uploader:
         """Answer `request`, and return whether the answer is an upload."""
         context, lane, bounds = self._context, body.collection.kind.lane, self._context.get_bounds(body.collection)
         queue = _get_queue(body.collection)
-        if (refinement := body.refinement) is not None:
-            if queue in self._sent and self._sent[queue][0] == body.masks:
-                data = self._sent[queue][1].encode_refinement(refinement.refinement_index, refinement.frame_bitmap)
-                request.send_reply(Confirmation(), [data])
-            else:
-                request.refuse()
+        if body.refinement is not None or body.is_unmasking:
+            self._complete_upload(request, body)
             return False
         if queue not in self._promised or self._promised[queue][0] != body.collection:
             request.refuse()
@@ -108,7 +116,7 @@ class Uploader:
         if body.masks is None:
             data = encode_exact(mass.compute_values(Segments(bounds)), bounds)
         else:
-            seeds = self._get_keys().derive_seeds(body.masks.batch_id, body.masks.previous_key, body.masks.next_key)
+            seeds = self._derive_seeds(body.masks)
             if any(upload.grid_steps):
                 exponents = read_grid_exponents(body.masks.batch_format, bounds)
                 mass = fill_low_bits(mass, bounds, upload.grid_steps, exponents, b"".join(seeds))
@@ -124,6 +132,27 @@ class Uploader:
         if lane is Lane.MODEL and body.masks is None and context.connections and mass.integers.any():
             context.counters["unmasked_join_uploads"] += 1
         return True
+
+    def _complete_upload(self, request: Request[CallBody], body: MassRequest) -> None:
+        masks, upload, _ = self._sent.get(_get_queue(body.collection), (None, None, 0.0))
+        if masks is None or upload is None or masks != body.masks:
+            request.refuse()
+        elif (refinement := body.refinement) is not None:
+            data = upload.encode_refinement(refinement.refinement_index, refinement.frame_bitmap)
+            request.send_reply(Confirmation(), [data])
+        elif masks.next_key:
+            request.refuse()
+        else:
+            request.send_reply(Confirmation(), [self._derive_seeds(masks)[0]])
+
+    def _derive_seeds(self, masks: MaskPlan) -> tuple[bytes, bytes]:
+        """The last member's own seed is hashed, since it contains a secret that later batches use too."""
+        keys = self._get_keys()
+        added, subtracted = keys.derive_seeds(
+            masks.batch_id, masks.previous_key or keys.public_key, masks.next_key or keys.public_key
+        )
+        added = added if masks.next_key else hashlib.sha256(added).digest()
+        return added, subtracted if masks.previous_key else PUBLIC_SEED
 
 
 def _get_queue(collection: Collection) -> _Queue:

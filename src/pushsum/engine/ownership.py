@@ -20,7 +20,8 @@ from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, UNKNOWN_ACCOUNT_ID, Heights, Lane, Sum, encode_mass, encode_values
 from pushsum.accounts.version import Version
 from pushsum.aggregation.author import is_outdated_join
-from pushsum.aggregation.collector import Collector, OpenCollection
+from pushsum.aggregation.collector import Collector
+from pushsum.aggregation.drafts import OpenCollection
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base import tuning
 from pushsum.base.contacts import Contact

@@ -69,8 +69,12 @@ class Requests:
         measured_s = tuning.TIMEOUT_ROUND_TRIP_FACTOR * self.overload.compute_delay_s(*connections)
         timeouts = Timeouts(self._clock.period_s, measured_s)
         remotes = (each.remote for each in connections if each.remote is not None)
-        was_silent = any(self._silent_incarnations.get(each.peer_id) == each.incarnation for each in remotes)
+        was_silent = any(self.has_timed_out(each.peer_id, each.incarnation) for each in remotes)
         return max(timeouts.failure_s - timeouts.base_s, timeouts.base_s * was_silent)
+
+    def has_timed_out(self, peer_id: int, incarnation: int) -> bool:
+        """Return whether the last connection to that run has ended in silence, so that it may only be busy."""
+        return self._silent_incarnations.get(peer_id) == incarnation
 
     def start_round(self) -> None:
         cutoff = self._clock.now - self._clock.retry_s

@@ -9,7 +9,8 @@ from pushsum.accounts.cohorts import Cohort, find_peak_weight
 from pushsum.accounts.origins import BranchOrigin, Sketch
 from pushsum.accounts.step_remainder import MAX_REMAINDER_GAIN
 from pushsum.accounts.sums import Sum, encode_mass
-from pushsum.aggregation.collector import Collector, OpenCollection
+from pushsum.aggregation.collector import Collector
+from pushsum.aggregation.drafts import BlockDraft, OpenCollection
 from pushsum.aggregation.plan import separate_slow_offers
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
@@ -19,7 +20,7 @@ from pushsum.progress.step_compression import plan_projection, round_block
 from pushsum.progress.trainer_table import Participants, TrainerTable
 from pushsum.replication.replica import Replica
 from pushsum.roster.context import Context
-from pushsum.wire.messages.collections import Capability, Collection, UploadKind
+from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.offers import EntryOffer
 
 # Each loan delays a few steps and costs every peer a block, so the next one starts this much later at the earliest.
@@ -29,6 +30,16 @@ _SPARE_LENDER_COUNT = 1
 _BURST_ROUNDS = 0.1
 # Late steps shorten their block or need one of their own, so they are collected at most this often.
 _LATE_INTERVAL_ROUNDS = 6
+# A round waits for this fraction of the last block's authors, until a round after that block. Otherwise the trainers
+# would split into groups, each with blocks of its own. Once they are back, a short pause ends their offers.
+_RETURNED_FRACTION, _RETURNED_QUIET_ROUNDS = 3 / 4, 0.1
+# It waits this long for a block that is still being collected.
+_MAX_OVERLAP_ROUNDS = 2
+# Steps that are offered later than this after the start of a round would delay its block.
+_OPEN_ROUNDS = 0.25
+# A dropped step only waits for the next block. So the straggler timeout is a base timeout for this many batches, and
+# falls to this fraction as more authors would wait.
+_STRAGGLER_BATCH_COUNT, _MIN_STRAGGLER_TIMEOUTS = 1, 1 / 8
 
 
 class StepWriter(Collector):
@@ -46,15 +57,18 @@ class StepWriter(Collector):
         super().__init__(context, tasks, stripe_index, account_id)
         self._replica = replica
         self._trainers = trainers
-        # By the id of an open collection, the oldest base of its offers. A lender's later offers have later ones.
+        # By the collection id of a draft, the oldest base of its offers. A lender's later offers have later ones.
         self._base_step_counts: dict[int, int] = {}
         self._lent_at = self._delayed_until = -math.inf
         # It includes the collections of the previous owner.
         self.late_collected_at = -math.inf
+        # The time of the last block of fast steps, and the number of its authors and of the offers that it left.
+        self._written_at, self._expected_count = -math.inf, 0
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
 
     def handle_offer(self, offer: EntryOffer) -> None:
         """Take `offer`, which with an empty manifest only says whether its author is training."""
+        offer = self._history.classify_offer(offer)
         self._trainers.record_offer(offer, self._replica.progress, self._context.connections.timeouts.request_s)
         if offer.manifest:
             previous_count = len(self._pending)
@@ -64,10 +78,12 @@ class StepWriter(Collector):
 
     def take_finished(self) -> list[tuple[OpenCollection, Sum]]:
         """Return no sum of steps on a model that another origin has replaced since their collection started."""
+        open_ids = {each.collection.collection_id for each in self._drafts}
+        self._base_step_counts = {key: each for key, each in self._base_step_counts.items() if key in open_ids}
         count = self._context.state.step_logs[self._stripe_index].origin_change_count
         if count != self._origin_change_count:
             self.cancel()
-            self._open, self._origin_change_count = [], count
+            self._origin_change_count = count
         return super().take_finished()
 
     def start_due_collections(self, *, is_alone: bool, is_draining: bool) -> None:
@@ -99,6 +115,51 @@ class StepWriter(Collector):
         """Let `successor` extend this peer's chain. Every new chain adds a row to each later branch."""
         if self._find_own_head() is not None:
             self._write_block(successor.incarnation, Sum(), 1.0)
+
+    @property
+    def _quiet_rounds(self) -> float:
+        has_returned = len(self._pending) >= _RETURNED_FRACTION * self._expected_count > 0
+        return _RETURNED_QUIET_ROUNDS if has_returned else super()._quiet_rounds
+
+    def _is_round_due(self, first_at: float) -> bool:
+        clock, count = self._context.clock, len(self._pending)
+        if self._tasks.epochs is not None:
+            return super()._is_round_due(first_at)
+        for draft in self._drafts:
+            is_minority = count < _RETURNED_FRACTION * (count + len(draft.author_ids)) and not draft.is_slow
+            if is_minority and not clock.is_due(draft.opened_at + _MAX_OVERLAP_ROUNDS * clock.period_s):
+                return False
+        has_burst_passed, waited_at = self._has_burst_passed(), self._written_at + clock.period_s
+        if not clock.is_due(self._started_at + clock.period_s):
+            return False
+        if count < _RETURNED_FRACTION * self._expected_count and not clock.is_due(waited_at):
+            return False
+        return has_burst_passed or self._have_offers_ended(max(first_at + clock.period_s, waited_at))
+
+    def _compute_closing_time(self, first_at: float) -> float:
+        return self._context.clock.now + _OPEN_ROUNDS * self._context.clock.period_s
+
+    def _may_await_offers(self, draft: BlockDraft) -> bool:
+        return bool(draft.running)
+
+    def _select_additions(self, draft: BlockDraft) -> list[EntryOffer]:
+        offers, projection = super()._select_additions(draft), draft.collection.kind.projection
+        late_ids = self._find_late_author_ids(offers)
+        offers = [each for each in offers if each.author.peer_id not in late_ids]
+        if projection is not None:
+            offers = [each for each in offers if each.step_levels and not (projection.divisor and each.needs_all_rows)]
+        return offers
+
+    def _take_block(self, draft: BlockDraft) -> tuple[OpenCollection, Sum]:
+        if not draft.is_slow and draft.total.manifest:
+            self._written_at, self._expected_count = self._context.clock.now, len(draft.author_ids) + len(self._pending)
+        return super()._take_block(draft)
+
+    def _plan_stragglers(self, draft: BlockDraft, offers: Sequence[EntryOffer], retry_count: int) -> tuple[float, bool]:
+        if self._min_count and not draft.offer_kind.needs_full_batch:
+            return super()._plan_stragglers(draft, offers, retry_count)
+        timeout_count = _STRAGGLER_BATCH_COUNT * self._batch_size / len(draft.author_ids)
+        return min(1.0, max(_MIN_STRAGGLER_TIMEOUTS, timeout_count)), False
 
     def _delay_overdue_round(self) -> None:
         """Steps arrive in bursts. A round that started with its first full batch would leave the rest without one."""
@@ -140,7 +201,7 @@ class StepWriter(Collector):
             each.author.peer_id: base.step_count
             for each in offers
             if each.announcement and (base := each.announcement.base) and base.step_count < min_step_count
-            if not (each.is_slow or each.capability is Capability.UNAVAILABLE or self._tasks.epochs)
+            if not (each.is_slow or each.is_stopping or self._tasks.epochs)
         }
         divisor = self._predict_divisor(min_step_count) if base_step_counts else 0.0
         return {key for key, each in base_step_counts.items() if find_peak_weight(progress.cohorts, each) > divisor}
@@ -161,29 +222,37 @@ class StepWriter(Collector):
         """Return the offers that fill a batch of slow trainers now, if any. They leave a full batch, or none."""
         context, candidates = self._context, [each for each in fast if each.may_lend]
         is_early = context.clock.now < self._lent_at + _LOAN_INTERVAL_ROUNDS * context.clock.period_s
-        if is_early or len(candidates) < needed_count or any(each.collection.kind.has_lenders for each in self._open):
+        if is_early or len(candidates) < needed_count or any(each.collection.kind.has_lenders for each in self._drafts):
             return []
         count = min(needed_count + _SPARE_LENDER_COUNT, len(candidates))
         if len(fast) - count >= context.settings.min_aggregation_count:
             return context.rng.sample(candidates, count)
         return candidates if len(candidates) == len(fast) else []
 
-    def _start_collection(self, kind: UploadKind, offers: Sequence[EntryOffer], outsiders: Sequence[Contact]) -> None:
-        slow_ids = frozenset(each.author.peer_id for each in offers if each.is_slow)
+    def _open_draft(self, kind: UploadKind, offers: Sequence[EntryOffer]) -> BlockDraft:
+        slow_count = sum(each.is_slow for each in offers)
         has_fast_batch = self._count_fast_trainers() >= self._context.settings.min_aggregation_count
-        has_lenders = has_fast_batch and 0 < len(slow_ids) < len(offers)
+        has_lenders = has_fast_batch and 0 < slow_count < len(offers)
         levels = [each.step_levels for each in offers]
-        bases = (each.announcement.base for each in offers if each.announcement)
-        base_step_count = min((each.step_count for each in bases if each), default=self._replica.progress.step_count)
         is_sparse = self._context.settings.step_rows == "sparse" and not any(each.needs_all_rows for each in offers)
-        divisor = self._predict_divisor(base_step_count) if is_sparse else None
+        divisor = self._predict_divisor(self._find_oldest_base(offers)) if is_sparse else None
         max_weight = max((each.step_weight for each in offers), default=0.0)
         projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, divisor)
-        super()._start_collection(replace(kind, has_lenders=has_lenders, projection=projection), offers, outsiders)
-        open_ids = (each.collection.collection_id for each in self._open)
-        self._base_step_counts = {key: self._base_step_counts.get(key, base_step_count) for key in open_ids}
-        if has_lenders:
-            self._open[-1], self._lent_at = replace(self._open[-1], author_ids=slow_ids), self._context.clock.now
+        draft = super()._open_draft(kind, offers)
+        draft.collection = replace(draft.collection, kind=replace(kind, has_lenders=has_lenders, projection=projection))
+        return draft
+
+    def _start_collection(self, draft: BlockDraft, offers: Sequence[EntryOffer], retry_count: int = 0) -> None:
+        super()._start_collection(draft, offers, retry_count)
+        base_step_count, key = self._find_oldest_base(offers), draft.collection.collection_id
+        self._base_step_counts[key] = min(base_step_count, self._base_step_counts.get(key, base_step_count))
+        if draft.collection.kind.has_lenders:
+            draft.author_ids = {each.author.peer_id for each in offers if each.is_slow}
+            self._lent_at = self._context.clock.now
+
+    def _find_oldest_base(self, offers: Sequence[EntryOffer]) -> int:
+        bases = (each.announcement.base for each in offers if each.announcement)
+        return min((each.step_count for each in bases if each), default=self._replica.progress.step_count)
 
     def _count_fast_trainers(self) -> int:
         return self._trainers.compute_totals().fast_count

@@ -4,9 +4,9 @@ import random
 from types import ModuleType
 
 from pushsum.accounts import block_rounding, cohorts, manifest
-from pushsum.aggregation import collector, plan, stragglers
+from pushsum.aggregation import collector, plan
 from pushsum.engine import ownership
-from pushsum.progress import step_author
+from pushsum.progress import step_author, step_writer
 from pushsum.replication import recent_blocks
 from pushsum.roster import join_gossip
 from pushsum.testing.simulator.scaling import Override
@@ -14,10 +14,10 @@ from pushsum.testing.simulator.scaling import Override
 # Each rule is a group of constants, with the values from which a seed draws.
 _RULES: tuple[tuple[tuple[ModuleType, str, tuple[object, ...]], ...], ...] = (
     (
-        (stragglers, "_MIN_MEMBER_COUNT", (4,)),
         (collector, "_MIN_PACED_MEMBER_COUNT", (4,)),
         (collector, "_SMALL_COLLECTION_FRACTION", (1 / 8, 1 / 2)),
     ),
+    ((collector, "_MIN_LARGE_BATCH_COUNT", (0, 1)), (step_writer, "_STRAGGLER_BATCH_COUNT", (0, 1))),
     ((ownership, "_MIN_SPREAD_MEMBER_COUNT", (4, 8)),),
     ((plan, "_MIN_BATCH_COUNTS", ((2, 4, 8),)), (plan, "SPARE_MEMBER_COUNT", (0, 2))),
     (

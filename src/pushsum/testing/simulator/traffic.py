@@ -62,7 +62,9 @@ class TrafficClassifier:
         if isinstance(message, CallRequest):
             # Only the plan of a sum is a body that is too large to be inline.
             body = find_body(message)
-            self._remember_kind(message.call_id, "sum" if body is None else _PAYLOAD_KINDS.get(type(body), "block"))
+            kind = "sum" if body is None else _PAYLOAD_KINDS.get(type(body), "block")
+            is_seed = isinstance(body, MassRequest) and body.is_unmasking
+            self._remember_kind(message.call_id, "control" if is_seed else kind)
         payloads = []
         for index, part in enumerate(message.content.parts):
             kind = self._kinds.get(message.call_id, "block") if index else "control"

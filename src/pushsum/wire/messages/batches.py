@@ -33,6 +33,7 @@ class MemberReply:
 class MaskPlan:
     batch_id: Identifier
     batch_format: bytes
+    # The first member has no `previous_key`, and the last one no `next_key`.
     previous_key: bytes
     next_key: bytes
 
@@ -57,3 +58,5 @@ class MassRequest:
     segment_update_count: Count
     # If it is set, the payload is this refinement of the upload that the receiver has sent for `masks`.
     refinement: Refinement | None = None
+    # If it is set, all uploads for `masks` have arrived, and the payload is the seed of the last member's own mask.
+    is_unmasking: bool = False

@@ -50,7 +50,7 @@ class UploadKind:
 
 @dataclass(frozen=True, slots=True)
 class Collection:
-    """One pass from authors to a block."""
+    """One pass from authors to their owner. A block has the sums of one or more."""
 
     collection_id: Identifier
     stripe_index: StripeIndex
@@ -59,6 +59,13 @@ class Collection:
     last_height: Height
     kind: UploadKind
     metric_layout: MetricLayout | None = None
+    # The least wait for the last callees of a task, once half have answered. With None, it waits while they are alive.
+    straggler_timeout_s: Annotated[float, Range(0, 2**32)] | None = None
+    # Whether a batch with a late member ends without a sum, so that the others hide that member in the next attempt.
+    keeps_members: bool = False
+    # The same for all collections of one lane and term of an owner, which number them in the order of their starts.
+    collector_id: Identifier = 0
+    sequence_number: Height = 0
 
     def check_invariants(self) -> None:
         if (self.kind.lane is Lane.METRIC) != (self.metric_layout is not None):

@@ -63,6 +63,10 @@ class EntryOffer:
     # Whether its steps include the author's remainder, so that a sparse block would return most of that to it.
     needs_all_rows: bool = False
 
+    @property
+    def is_stopping(self) -> bool:
+        return self.capability is Capability.UNAVAILABLE
+
 
 @dataclass(frozen=True, slots=True)
 class Offerer:

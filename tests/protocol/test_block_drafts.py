@@ -1,0 +1,230 @@
+"""Collections start as offers arrive, and those that end in time share one block."""
+
+from collections import Counter
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from pushsum.aggregation import batch
+from pushsum.aggregation.collector import Collector
+from pushsum.codec.masked_sums import MaskedSum, MaskedUpload
+from pushsum.engine.pace import Pace
+from pushsum.progress import step_author, step_writer
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.batches import MassRequest, MemberRequest
+from pushsum.wire.messages.trees import HolderRequest, SumRequest
+from tests.protocol.faults import pause_at_first, record_messages
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    are_published,
+    create_swarm,
+    find_name,
+    get_node,
+    list_owners,
+    sum_counter,
+    wait_until,
+)
+
+
+@pytest.fixture
+def fleet_rules(monkeypatch):
+    """Steps need a full batch, and have the straggler timeout of a large collection."""
+    monkeypatch.setattr(step_author.StepAuthor, "needs_full_batch", True)
+    monkeypatch.setattr(step_writer, "_STRAGGLER_BATCH_COUNT", 0)
+
+
+@pytest.fixture
+def collections(monkeypatch):
+    """The `OpenCollection` of each start."""
+    started, start_collection = [], Collector._start_collection
+
+    def record_collection(collector, draft, *arguments):
+        start_collection(collector, draft, *arguments)
+        started.append(draft.running[-1])
+
+    monkeypatch.setattr(Collector, "_start_collection", record_collection)
+    return started
+
+
+def create_fleet(peer_count, size=8, shape=None, **settings):
+    """Return a swarm whose batches need 3 updates and so have 5, and its peers other than the owner."""
+    workload = FixedWorkload({"w": np.ones(size).reshape(shape or size)})
+    names = [f"peer{index}" for index in range(peer_count)]
+    swarm = create_swarm(names, stripe_count=1, workload=workload, min_aggregation_count=3, **settings)
+    swarm.run_rounds(2)
+    return swarm, [name for name in names if name not in list_owners(swarm)]
+
+
+def submit_ones(swarm, name, **options):
+    swarm.submit_update(name, {"w": np.ones(8)}, **options)
+
+
+def submit_noise(swarm, names, size, **options):
+    for index, name in enumerate(names):
+        swarm.submit_update(name, {"w": np.random.default_rng(index).normal(size=size)}, **options)
+
+
+def count_published(swarm, names, update_index=1):
+    return sum(get_node(swarm, name).engine.is_update_published(update_index) for name in names)
+
+
+def test_a_burst_of_updates_uploads_at_once_and_shares_its_block_with_a_late_one(collections):
+    swarm, (*early, late) = create_fleet(30)
+    block_count = sum_counter(swarm, "blocks_settled")
+    collections.clear()
+    for name in early:
+        submit_ones(swarm, name)
+    swarm.run_rounds(0.2)
+    assert sum_counter(swarm, "aggregated_uploads") == len(early) - 5
+    submit_ones(swarm, late)
+    assert swarm.run_rounds(0.4, lambda: are_published(swarm, [*early, late]))
+    assert [len(each.offers) for each in collections] == [len(early) - 5, 6]
+    assert sum_counter(swarm, "blocks_settled") == block_count + 1
+    assert sum_counter(swarm, "exposed_uploads") == 0
+    late_batch = collections[1].batches[0]
+    assert find_name(swarm, late_batch.aggregator.peer_id) != late
+
+
+def test_late_compressed_steps_share_the_projection_of_their_block(fleet_rules, collections):
+    size = 2**17
+    swarm, (*early, late) = create_fleet(24, size, (512, 256))
+    collections.clear()
+    delta = np.random.default_rng(0).normal(size=size)
+    for names in (early, [late]):
+        for name in names:
+            swarm.devices[name].call(lambda core, now: core.submit_update(delta, "a", now, as_step=True, compress=True))
+        wait_until(swarm, lambda: collections)
+    wait_until(swarm, lambda: are_published(swarm, [*early, late]), max_rounds=1)
+    first, second = (each.collection.kind.projection for each in collections)
+    assert first is not None and first == second
+    assert sum_counter(swarm, "step_blocks_settled") == 1
+
+
+@pytest.mark.parametrize("body_type", [MemberRequest, MassRequest, SumRequest, HolderRequest])
+def test_steps_go_on_without_a_silent_callee_at_any_level(fleet_rules, body_type):
+    swarm, names = create_fleet(40)
+    for name in names:
+        submit_ones(swarm, name, as_step=True)
+    names.remove(pause_at_first(swarm, body_type).name)
+    # A timeout takes 0.8 rounds.
+    assert swarm.run_rounds(0.6, lambda: count_published(swarm, names) >= len(names) // 2)
+    assert swarm.run_rounds(2.5, lambda: count_published(swarm, names) >= len(names) - 2)
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize("as_step", [False, True])
+def test_a_member_on_a_slow_link_holds_nobody_and_is_published_later(monkeypatch, as_step):
+    monkeypatch.setattr(Pace, "is_slow", False)
+    size = 20_000
+    swarm, names = create_fleet(7, size)
+    add_peer(swarm, "slow", None, link_slowdown=100, is_dial_only=True)
+    wait_until(swarm, lambda: swarm.devices["slow"].get_status().is_current, max_rounds=20)
+    swarm.run_rounds(4)
+    swarm.network.links = replace(swarm.network.links, model_scale=25.0)
+    submit_noise(swarm, ["slow"], size, as_step=as_step)
+    swarm.run_rounds(0.1)
+    submit_noise(swarm, names, size, as_step=as_step)
+    assert swarm.run_rounds(2.5, lambda: are_published(swarm, names))
+    assert sum_counter(swarm, "stragglers_dropped") == 1
+    assert swarm.run_rounds(120, lambda: are_published(swarm, ["slow"]))
+
+
+def test_a_batch_waits_for_late_members_without_which_it_would_not_be_full(fleet_rules):
+    swarm, names = create_fleet(4)
+    for name in names:
+        submit_ones(swarm, name, as_step=True)
+    device = pause_at_first(swarm, MassRequest)
+    swarm.run_rounds(0.6)
+    device.resume()
+    assert swarm.run_rounds(0.2, lambda: are_published(swarm, names))
+    assert sum_counter(swarm, "stragglers_dropped") == 0
+
+
+def test_the_late_upload_of_a_dropped_member_does_not_reveal_its_step(fleet_rules, monkeypatch):
+    size, uploads, encode = 256, [], MaskedUpload.encode
+    swarm, names = create_fleet(7, size)
+    unmasked_ids, add_closing_upload = set(), batch.BatchTask._unmask_sum
+
+    def record_upload(upload):
+        uploads.append(data := encode(upload))
+        return data
+
+    def record_unmasking(task):
+        unmasked_ids.add(task._members[0][2].masks.batch_id)
+        add_closing_upload(task)
+
+    monkeypatch.setattr(batch.BatchTask, "_unmask_sum", record_unmasking)
+    monkeypatch.setattr(MaskedUpload, "encode", record_upload)
+    sent = record_messages(swarm, lambda sender, _, phase: sender == names[0] and phase == "upload")
+    submit_noise(swarm, names, size, as_step=True)
+    wait_until(swarm, lambda: are_published(swarm, names[1:]), max_rounds=1)
+    first, *_, last = [find_body(message).masks for _, _, phase, message in sent if phase == "mask"]
+    assert first.batch_id != last.batch_id
+    assert (
+        unmasked_ids == {find_body(each[3]).masks.batch_id for each in sent if each[2] == "unmask"} == {last.batch_id}
+    )
+    # The aggregator adds all uploads of the first attempt, as if the lost one had arrived.
+    total = MaskedSum((0, size), first.batch_format)
+    for data in uploads[: len(names)]:
+        total.add_upload(data)
+    expected = sum(np.random.default_rng(index).normal(size=size) for index in range(len(names)))
+    assert abs(np.corrcoef(total.compute_values(), expected)[0, 1]) < 0.25
+
+
+def test_a_member_refuses_a_collection_that_is_older_than_its_last_one(collections):
+    swarm, names = create_fleet(4)
+    submit_ones(swarm, names[0])
+    record_messages(swarm, lambda sender, receiver, phase: phase == "mask")
+    collections.clear()
+    wait_until(swarm, lambda: collections)
+    swarm.run_rounds(0.1)
+    latest, calls = collections[0].collection, []
+    member = get_node(swarm, names[0]).engine._context.contact
+
+    def invite_member(core, now):
+        for offset in (-1, 1):
+            collection = replace(latest, sequence_number=latest.sequence_number + offset)
+            calls.append(core.node.engine._context.calls.start_call(member, MemberRequest(collection)))
+
+    swarm.devices[names[1]].call(invite_member)
+    wait_until(swarm, lambda: all(each.is_finished for each in calls))
+    assert [each.state.name for each in calls] == ["REFUSED", "ANSWERED"]
+
+
+def test_recent_fast_authors_aggregate_the_batches_of_slow_ones(monkeypatch, collections):
+    swarm, names = create_fleet(32)
+    fast, slow = names[:11], names[11:]
+    slow_paces = [get_node(swarm, name).engine._pace for name in slow]
+    monkeypatch.setattr(Pace, "is_slow", property(lambda pace: pace in slow_paces))
+    for group in (fast, slow):
+        collections.clear()
+        for name in group:
+            submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(3)
+    (collection,) = collections
+    aggregators = Counter(find_name(swarm, each.aggregator.peer_id) for each in collection.batches)
+    assert aggregators.total() == 4
+    assert aggregators.keys() <= set(fast)
+    assert are_published(swarm, slow)
+
+
+def test_a_few_left_over_steps_wait_for_the_authors_of_the_last_block():
+    swarm, names = create_fleet(20)
+    few, most = names[:3], names[3:]
+    for name in most:
+        submit_ones(swarm, name, as_step=True)
+    device = pause_at_first(swarm, MemberRequest)
+    swarm.run_rounds(0.3)
+    for name in few:
+        submit_ones(swarm, name, as_step=True)
+    swarm.run_rounds(0.3)
+    device.resume()
+    # A round after the first collection has started, but not yet after its block.
+    swarm.run_rounds(0.7)
+    assert are_published(swarm, most)
+    for name in most:
+        submit_ones(swarm, name, as_step=True)
+    assert swarm.run_rounds(0.25, lambda: count_published(swarm, most, 2) == len(most) and are_published(swarm, few))
+    assert sum_counter(swarm, "step_blocks_settled") == 2
