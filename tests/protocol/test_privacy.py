@@ -73,6 +73,9 @@ class Recording:
         match self._requests.get(message.call_id):
             case MassRequest(collection=collection, masks=None):
                 return "aggregator", [self._decode_mass(collection.stripe_index, data) for data in payloads]
+            case MassRequest(is_unmasking=True):
+                assert [len(each) for each in payloads] == [32], "the reply is a seed, without any value"
+                return "aggregator", []
             case MassRequest(collection=collection, masks=masks, refinement=None):
                 total = MaskedSum(self._stripes[collection.stripe_index].bounds, masks.batch_format)
                 total.add_upload(payloads[0])

@@ -1,29 +1,26 @@
-"""In a large swarm, a collection of steps does not wait for the timeout of a silent member."""
+"""A collection goes on without a late member, aggregator or holder, whose authors join a later batch."""
 
 import pytest
 
-from pushsum.aggregation import stragglers
-from pushsum.testing.simulator.traffic import find_body
+from pushsum.progress import step_author, step_writer
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.trees import HolderRequest, SumRequest
-from tests.protocol.support import create_swarm, submit_update, sum_counter, wait_until
+from tests.protocol.faults import pause_at_first
+from tests.protocol.support import are_published, create_swarm, submit_update, sum_counter, wait_until
 
 
 @pytest.fixture
-def swarm(monkeypatch):
-    monkeypatch.setattr(stragglers, "_MIN_MEMBER_COUNT", 1)
+def swarm():
     return create_swarm("abcdefghij", stripe_count=1, marker_count=32)
-
-
-def are_published(swarm, names):
-    return all(swarm.devices[each].node.core.node.engine.is_update_published(1) for each in names)
 
 
 def count_dropped(swarm):
     return sum(each.get_status().counters.get("stragglers_dropped", 0) for each in swarm.list_running())
 
 
-def test_a_batch_goes_on_without_a_member_that_vanished_after_its_offer(swarm):
+def test_a_batch_goes_on_without_a_member_that_vanished_after_its_offer(swarm, monkeypatch):
+    monkeypatch.setattr(step_author.StepAuthor, "needs_full_batch", True)
+    monkeypatch.setattr(step_writer, "_STRAGGLER_BATCH_COUNT", 0)
     swarm.run_rounds(2)
     receipts = {name: submit_update(swarm, name, 1.0, as_step=True) for name in swarm.devices}
     swarm.run_rounds(0.1)
@@ -64,24 +61,8 @@ def test_a_batch_of_plain_updates_waits_for_a_member_that_is_busy(swarm):
     assert count_dropped(swarm) == sum_counter(swarm, "exposed_uploads") == 0
 
 
-def pause_at_first(swarm, body_type):
-    """Pause the first other peer that is sent a call with `body_type`, and return its device."""
-    paused = []
-
-    def watch_message(sender, receiver, message):
-        if not paused and isinstance(find_body(message), body_type):
-            paused.append(swarm.devices[receiver])
-            paused[0].pause()
-        return message
-
-    swarm.network.intercept = watch_message
-    wait_until(swarm, lambda: paused)
-    return paused[0]
-
-
 @pytest.mark.parametrize("body_type", [MemberRequest, MassRequest, SumRequest, HolderRequest])
-def test_plain_updates_share_one_block_although_a_callee_times_out(monkeypatch, body_type):
-    monkeypatch.setattr(stragglers, "_MIN_MEMBER_COUNT", 1)
+def test_plain_updates_share_one_block_although_a_callee_times_out(body_type):
     swarm = create_swarm([f"peer{index}" for index in range(40)], stripe_count=1, marker_count=96)
     blocks_before = sum_counter(swarm, "blocks_settled")
     receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
@@ -91,7 +72,9 @@ def test_plain_updates_share_one_block_although_a_callee_times_out(monkeypatch, 
     wait_until(swarm, lambda: are_published(swarm, receipts))
     assert sum_counter(swarm, "timeouts") > 0
     assert sum_counter(swarm, "blocks_settled") == blocks_before + 1
-    assert sum_counter(swarm, "repeated_uploads") == sum_counter(swarm, "exposed_uploads") == 0
+    assert sum_counter(swarm, "exposed_uploads") == 0
+    # Only the batch that has begun to upload does so again.
+    assert sum_counter(swarm, "repeated_uploads") == 10 * (body_type is MassRequest)
 
 
 def test_plain_updates_go_on_without_a_callee_that_stays_silent(swarm):
@@ -100,12 +83,9 @@ def test_plain_updates_go_on_without_a_callee_that_stays_silent(swarm):
     assert swarm.run_rounds(3, lambda: are_published(swarm, receipts))
 
 
-@pytest.mark.parametrize(
-    "min_member_count", [64, pytest.param(1, marks=pytest.mark.xfail(strict=True, reason="H299: calls persist"))]
-)
-def test_a_member_that_crashes_in_its_batch_does_not_delay_plain_updates(monkeypatch, min_member_count):
-    monkeypatch.setattr(stragglers, "_MIN_MEMBER_COUNT", min_member_count)
-    swarm = create_swarm([f"peer{index}" for index in range(24)], stripe_count=1, marker_count=96)
+@pytest.mark.parametrize("peer_count", [24, 64])
+def test_a_member_that_crashes_in_its_batch_does_not_delay_plain_updates(peer_count):
+    swarm = create_swarm([f"peer{index}" for index in range(peer_count)], stripe_count=1, marker_count=160)
     receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
     device = pause_at_first(swarm, MemberRequest)
     device.resume()
