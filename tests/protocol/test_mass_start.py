@@ -116,8 +116,10 @@ def test_the_authors_of_a_long_collection_do_not_repeat_their_offers():
     assert_converges_to(swarm, 2.0)
 
 
-def test_many_joins_reach_every_peer_at_a_few_copies_each():
+def measure_flood_copies(seed):
+    """Return how often a flood of joins crosses each link, in the topology of `seed`."""
     swarm, sent_sizes = create_swarm("", workload=FixedWorkload({"w": np.ones(8)}), stripe_count=1), []
+    swarm.rng.seed(seed)
     names = start_peers(swarm, "a", 24)
     wait_for_convergence(swarm)
     swarm.network.on_send = lambda _, message, size: sent_sizes.append(size * isinstance(message, JoinList))
@@ -126,5 +128,9 @@ def test_many_joins_reach_every_peer_at_a_few_copies_each():
     swarm.run_rounds(2)
     assert all(len(each.state.replica.joins) == 24 + 3000 for each in swarm.list_running())
     link_count = sum(each.is_linked for name in names for each in get_node(swarm, name).overlay.connections) // 2
-    # Without its record of the senders, the flood crosses each link 1.8 times.
-    assert sum(sent_sizes) < 1.55 * link_count * len(pack_joins(JoinMap.from_mapping(joins)))
+    return sum(sent_sizes) / (link_count * len(pack_joins(JoinMap.from_mapping(joins))))
+
+
+def test_many_joins_reach_every_peer_at_a_few_copies_each():
+    # Without its record of the senders, the flood crosses each link 1.8 times. Single topologies give 1.1 to 1.7.
+    assert np.mean([measure_flood_copies(seed) for seed in range(4)]) < 1.55
