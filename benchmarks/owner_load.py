@@ -1,6 +1,6 @@
 """Prints the CPU time and the bytes of a real owner and its real neighbors under the offers of synthetic trainers.
 
-python benchmarks/owner_load.py [--trainers 20000] [--rounds 4] [--profile owner|forwarder]
+python benchmarks/owner_load.py [--trainers 20000] [--offers steps|updates|announcements|metrics] [--profile owner]
 
 The peers run in the simulator, and decode and encode every frame. TLS, sockets and the disk are not included. Each
 round's offers reach the neighbors within `--spread` seconds, in lists of `--list-size`. A stub answers the owner's
@@ -38,8 +38,9 @@ from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.workloads import Workload
 from pushsum.wire.messages import MESSAGE_SERIALIZER
-from pushsum.wire.messages.collections import Capability, UploadKind
+from pushsum.wire.messages.collections import Capability, Collection, UploadKind
 from pushsum.wire.messages.handover import Confirmation
+from pushsum.wire.messages.metrics import OfferedWindow
 from pushsum.wire.messages.offers import Announcement, EntryOffer, Offerer, OfferList
 from pushsum.wire.messages.shares import CallBody
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumReply, SumRequest
@@ -48,6 +49,7 @@ from pushsum.wire.packed_offers import encode_offers
 FORWARDER_COUNT = 8
 PARAMETER_COUNT = 32_768
 REPLY_DELAY_S = 1.0
+WINDOW_ROUNDS = 6
 
 
 class Meter:
@@ -89,27 +91,44 @@ class Fleet:
         self._swarm, self._context, self._meter, self._rng = swarm, engine._context, meter, rng
         self._offerers = {each.author.peer_id: each for each in (self._draw_offerer() for _ in range(trainer_count))}
         self._weights = {key: float(rng.randrange(20, 400)) for key in self._offerers}
-        self._stops = {key: 1_800_000_000_000_000 + rng.getrandbits(30) for key in self._offerers}
-        # By peer id, its last offered step. By collection id and holder index, the members below that holder.
-        self._steps: dict[int, Part] = {}
+        self._first_labels = {key: 1_800_000_000_000_000 + rng.getrandbits(30) for key in self._offerers}
+        # By peer id, its last offered entry.
+        self._entries: dict[int, Part] = {}
+        self._collections: dict[int, Collection] = {}
+        # By collection id and holder index, the members below that holder.
         self._members: dict[tuple[int, int], list[int]] = {}
         self._start_call, self._context.calls.start_call = self._context.calls.start_call, self._intercept_call
         self.joins = {JoinId(key): Join(to_units(1.0), step_weight=each) for key, each in self._weights.items()}
 
-    def list_step_offers(self) -> list[EntryOffer]:
-        """Return an offer of each trainer: of its next step, or of the last one if no block has that."""
-        progress, offers = self._context.state.progress[0], []
-        kind = UploadKind(Lane.STEP, needs_full_batch=True, model_digest=progress.origin_digest)
-        for key, offerer in self._offerers.items():
-            if key not in self._steps or (stop := progress.manifest.get_stop(key)) == self._steps[key].stop:
-                self._steps[key] = Part(key, stop, stop + 1) if key in self._steps else Part(key, 0, self._stops[key])
-            weight, manifest = self._weights[key], Manifest.from_parts([self._steps[key]])
-            base = StepBase(progress.step_count, weight)
-            offer = offerer.create_offer(0, manifest, kind, has_update=True, step_weight=weight)
-            announcement = Announcement(weight, True, False, 2, base, base.step_count)
-            offers.append(replace(offer, announcement=announcement, base_heights=None, may_lend=True))
+    def list_offers(self, name: str) -> list[EntryOffer]:
+        """Return an offer of each trainer, of the kind that `--offers` names."""
+        state, create_offer = self._context.state, getattr(self, f"_offer_{name}")
+        counted = state.accounts[0].total.manifest if name == "updates" else state.progress[0].manifest
+        for key, label in self._first_labels.items():
+            stop = counted.get_stop(key)
+            self._entries[key] = Part(key, stop, stop + 1 if stop else label)
+        offers = [create_offer(each, Manifest.from_parts([self._entries[key]])) for key, each in self._offerers.items()]
         self._rng.shuffle(offers)
         return offers
+
+    def _offer_steps(self, offerer: Offerer, manifest: Manifest) -> EntryOffer:
+        progress, weight = self._context.state.progress[0], self._weights[offerer.author.peer_id]
+        kind = UploadKind(Lane.STEP, needs_full_batch=True, model_digest=progress.origin_digest)
+        offer = offerer.create_offer(0, manifest, kind, has_update=True, step_weight=weight)
+        announcement = Announcement(weight, True, False, 2, StepBase(progress.step_count, weight), progress.step_count)
+        return replace(offer, announcement=announcement, base_heights=None, may_lend=True)
+
+    def _offer_announcements(self, offerer: Offerer, _: Manifest) -> EntryOffer:
+        offer = self._offer_steps(offerer, Manifest())
+        return replace(offer, step_weight=0.0, announcement=Announcement(offer.step_weight, True, False, 4))
+
+    def _offer_updates(self, offerer: Offerer, manifest: Manifest) -> EntryOffer:
+        offer = offerer.create_offer(0, manifest, UploadKind(Lane.UPDATE), has_update=True)
+        return replace(offer, divisor_units=to_units(1e-3))
+
+    def _offer_metrics(self, offerer: Offerer, manifest: Manifest) -> EntryOffer:
+        window = OfferedWindow(self._context.clock.swarm_round // WINDOW_ROUNDS * WINDOW_ROUNDS, WINDOW_ROUNDS, b"loss")
+        return replace(offerer.create_offer(0, manifest, UploadKind(Lane.METRIC), has_update=True), metrics=window)
 
     def _draw_offerer(self) -> Offerer:
         rng = self._rng
@@ -137,18 +156,27 @@ class Fleet:
         elif isinstance(body, HalfRequest):
             indexes = (body.holder_index ^ each for each in range(1 << body.step_index))
             member_ids = [each for index in indexes for each in self._members.pop((body.collection_id, index), [])]
+        if isinstance(body, SumRequest | HolderRequest):
+            self._collections[body.collection.collection_id] = collection = body.collection
+        else:
+            assert isinstance(body, HalfRequest)
+            collection = self._collections[body.collection_id]
         if not call.is_finished:
-            call.record_result(CallState.ANSWERED, *self._compute_sum(member_ids))
+            call.record_result(CallState.ANSWERED, *self._compute_sum(collection, member_ids))
             self._context.clock.schedule(self._context.clock.now)
             self._swarm.devices["owner"].call(lambda core, now: None)
 
-    def _compute_sum(self, member_ids: Sequence[int]) -> tuple[CallBody, list[bytes]]:
-        if not member_ids:
+    def _compute_sum(self, collection: Collection, member_ids: Sequence[int]) -> tuple[CallBody, list[bytes]]:
+        # The real peers have offers of metrics too, which their synthetic aggregators omit.
+        if not (member_ids := [each for each in member_ids if each in self._offerers]):
             return Confirmation(), []
-        manifest = Manifest.from_parts(self._steps[each] for each in member_ids)
-        header = SumHeader(manifest, to_units(sum(self._weights[each] for each in member_ids)))
-        mass = np.round(np.random.default_rng(member_ids[0]).normal(size=PARAMETER_COUNT) * 256)
-        return SumReply(header), [encode_mass(mass, self._context.state.stripes[0].bounds)]
+        header = SumHeader(Manifest.from_parts(self._entries[each] for each in member_ids))
+        if collection.kind.lane is Lane.STEP:
+            header = replace(header, weight_units=to_units(sum(self._weights[each] for each in member_ids)))
+        bounds = self._context.get_bounds(collection)
+        mass = np.round(np.random.default_rng(member_ids[0]).normal(size=bounds[-1]) * 256)
+        self._meter.totals["summed_entries"] += len(member_ids)
+        return SumReply(header), [encode_mass(mass * (collection.metric_layout is None), bounds)]
 
 
 def get_engine(swarm: Swarm, name: str) -> Any:
@@ -190,9 +218,10 @@ def send_offers(swarm: Swarm, offers: list[EntryOffer], list_size: int, spread_s
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
-    for option, default in {"trainers": 20_000, "rounds": 4, "idle-rounds": 4, "list-size": 4, "seed": 0}.items():
+    for option, default in {"trainers": 20_000, "rounds": 4, "idle-rounds": 1, "list-size": 4, "seed": 0}.items():
         parser.add_argument(f"--{option}", type=int, default=default)
     parser.add_argument("--spread", type=float, default=4.0)
+    parser.add_argument("--offers", choices=["steps", "updates", "announcements", "metrics"], default="steps")
     parser.add_argument("--profile", choices=["owner", "forwarder"])
     options, profile = parser.parse_args(), cProfile.Profile()
     swarm, rng = create_swarm(options.seed), random.Random(options.seed)
@@ -210,7 +239,7 @@ def main() -> None:
         forwarder.totals.clear()
         step_count = engine._context.state.progress[0].step_count
         if round_index < options.rounds:
-            send_offers(swarm, fleet.list_step_offers(), options.list_size, options.spread, rng)
+            send_offers(swarm, fleet.list_offers(options.offers), options.list_size, options.spread, rng)
         swarm.run_rounds(1)
         step_count = engine._context.state.progress[0].step_count - step_count
         print(json.dumps({"published_steps": step_count, "owner": owner.totals, "forwarder": forwarder.totals}))
