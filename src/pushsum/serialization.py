@@ -10,6 +10,7 @@ A tag is the member's index in its union. Renaming anything, appending a member 
 has a default therefore keeps the format. Disk format 1 used class names as tags, which still decode.
 A last field with the metadata `{"is_serialized": False}` is omitted, and decodes as its default.
 In remote data, a long bytes field with the metadata `{"row_size_bytes": n}` is `[buffer]`, from `pack_columns`.
+A field with the metadata `{"packed_type": T}` is serialized as `T.pack(value)`, and restored by that one's `unpack`.
 
 Remote data may come from a later release, so fields after a dataclass's last known one are ignored there. In stored
 data they are an error, since the next snapshot would drop them.
@@ -58,6 +59,13 @@ _PLAIN_TYPES = (int, str, bool)
 
 class DecodeError(ValueError):
     """The data is not a serialized value of the expected type."""
+
+
+@dataclasses.dataclass(frozen=True, slots=True)
+class _Packed:
+    """Stands for the annotation of a field that has a `packed_type`."""
+
+    packed_type: Any
 
 
 @dataclasses.dataclass(frozen=True, slots=True)
@@ -154,6 +162,12 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
         return (lambda value, _: _check_type(value, annotation)), (lambda tree, _: _check_type(tree, annotation))
     if isinstance(annotation, _Table):
         return partial(_encode_table, annotation.row_size_bytes), partial(_decode_table, annotation.row_size_bytes)
+    if isinstance(annotation, _Packed):
+        encode, decode = _compile(packed_type := annotation.packed_type, is_remote)
+        return (
+            lambda value, buffers: encode(packed_type.pack(value), buffers),
+            lambda tree, buffers: decode(tree, buffers).unpack(),
+        )
     if isinstance(annotation, typing.NewType):
         return _compile(annotation.__supertype__, is_remote)
     if annotation is Any:
@@ -186,6 +200,7 @@ def _compile(annotation: Any, is_remote: bool) -> tuple[_Encoder, _Decoder]:
     required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
     hints = typing.get_type_hints(annotation)
     hints |= {each.name: _Table(size) for each in fields if is_remote and (size := each.metadata.get("row_size_bytes"))}
+    hints |= {each.name: _Packed(packed_type) for each in fields if (packed_type := each.metadata.get("packed_type"))}
     get_values = attrgetter(*names) if len(names) > 1 else lambda value: [getattr(value, name) for name in names]
     return _compile_product(tuple(hints[name] for name in names), required_count, get_values, annotation, is_remote)
 

@@ -44,7 +44,8 @@ def describe_type(annotation):
     if dataclasses.is_dataclass(annotation):
         fields, hints = dataclasses.fields(annotation), typing.get_type_hints(annotation)
         required_count = sum(field.default is field.default_factory is dataclasses.MISSING for field in fields)
-        return [f"structure, {required_count} required", *(describe_type(hints[field.name]) for field in fields)]
+        field_types = [field.metadata.get("packed_type", hints[field.name]) for field in fields]
+        return [f"structure, {required_count} required", *map(describe_type, field_types)]
     return [(origin or annotation).__name__, *map(describe_type, arguments)]
 
 

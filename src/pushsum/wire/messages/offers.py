@@ -35,7 +35,8 @@ class Announcement:
     last_base_step_count: Height = 0
 
 
-@dataclass(frozen=True, slots=True)
+# It is never modified. An owner creates one for each trainer in every round, which would take 2 us more if frozen.
+@dataclass(slots=True)
 class EntryOffer:
     """An author has entries that its replica does not count. With an empty manifest, it only has an `announcement`."""
 
