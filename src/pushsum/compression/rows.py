@@ -64,15 +64,21 @@ def get_row_layout(schema: TensorSchema, stripe: Stripe) -> RowLayout:
 def _build_row_layout(schema: TensorSchema, start: int, stop: int) -> RowLayout:
     tensor_range, bounds = clip_segments(schema.bounds, start, stop)
     tensor_indexes, specs = range(tensor_range.start, tensor_range.stop), [each for each in schema.specs if each.size]
-    sizes, is_compressible = [], []
+    sizes, is_compressible, names = [], [], _find_compressible_names(schema)
     for index, (first, last) in zip(tensor_indexes, pairwise(bounds), strict=True):
         spec, offset = specs[index], (start + first - schema.bounds[index]) % ROW_SIZE
         sizes.append(np.diff(np.r_[0, ROW_SIZE - offset : last - first : ROW_SIZE, last - first]).astype(np.uint8))
-        is_large = schema.size >= MIN_MODEL_SIZE and spec.size >= _MIN_TENSOR_SIZE and last - first >= _MIN_SEGMENT_SIZE
-        is_matrix = len(spec.shape) > 1 and "float" in spec.dtype
-        is_compressible.append(is_large and is_matrix and not is_variance_name(spec.name))
+        is_compressible.append(spec.name in names and last - first >= _MIN_SEGMENT_SIZE)
     row_bounds = tuple(np.cumsum([0, *map(len, sizes)]).tolist())
     return RowLayout(np.concatenate(sizes), row_bounds, tensor_indexes, np.array(is_compressible))
+
+
+def _find_compressible_names(schema: TensorSchema) -> set[str]:
+    """Return the names of the large matrices. A model without any is flattened, so its largest vectors count."""
+    specs = [each for each in schema.specs if "float" in each.dtype and not is_variance_name(each.name)]
+    matrix_names = {each.name for each in specs if len(each.shape) > 1 and each.size >= _MIN_TENSOR_SIZE}
+    names = matrix_names or {each.name for each in specs if each.size >= MIN_MODEL_SIZE}
+    return names if schema.size >= MIN_MODEL_SIZE else set()
 
 
 def update_statistics(

@@ -1,0 +1,33 @@
+"""The bytes of models that are not float32 matrices."""
+
+import numpy as np
+
+from pushsum.tensors.schema import TensorSchema
+from tests.engine.swarm import Swarm
+
+SIZE = 2**18
+
+
+def create_swarm(monkeypatch, model, node_count):
+    swarm = Swarm(min_cohort_count=1)
+    swarm.schema = TensorSchema.from_tensors({"w": model})
+    monkeypatch.setattr("tests.engine.swarm.Node.create_marker", lambda _: model.astype(np.float32))
+    nodes = [swarm.add_node() for _ in range(node_count)]
+    swarm.run_rounds(8)
+    return swarm, nodes
+
+
+def test_the_step_of_a_model_that_is_one_vector_is_compressed(monkeypatch):
+    rng = np.random.default_rng(0)
+    swarm, nodes = create_swarm(monkeypatch, rng.standard_normal(SIZE, np.float32), 4)
+    origin, previous_bytes = nodes[0].engine.get_estimate(), swarm.sum_counters()["payload_bytes_sent"]
+    deltas = 0.01 * rng.standard_normal((len(nodes), SIZE), np.float32)
+    for node, delta in zip(nodes, deltas, strict=True):
+        node.clock.set_time(swarm.now)
+        node.engine.steps.save_step(delta, 1, 1.0, compress=True)
+        node.run_batch()
+    swarm.run_rounds(4)
+    bits_per_value = 8 * (swarm.sum_counters()["payload_bytes_sent"] - previous_bytes) / len(nodes) / SIZE
+    assert bits_per_value < 10
+    error = nodes[0].engine.get_estimate() - origin - deltas.mean(axis=0)
+    assert np.linalg.norm(error) < 0.4 * np.linalg.norm(deltas.mean(axis=0))
