@@ -123,3 +123,12 @@ def test_a_returning_peer_leaves_a_slow_source_which_remembers_that_it_is_slow(i
     set_link(swarm, "d", 1)
     swarm.run_rounds(62)
     assert list_leaves(swarm) == []
+
+
+def test_no_peer_takes_its_share_of_a_busy_link_for_a_slow_link():
+    swarm = create_swarm(ConvergenceConfig(48, 2 * PARAMETER_COUNT, warmup_rounds=8))
+    for name in swarm.devices:
+        swarm.submit_update(name)
+    for _ in range(16):
+        swarm.run_rounds(0.25)
+        assert list_leaves(swarm) == []

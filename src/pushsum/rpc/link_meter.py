@@ -24,6 +24,8 @@ from pushsum.wire.messages.calls import LinkLoad
 _SPARE_RATIO = 2
 # A limited link is this many times slower than its partners' links.
 SLOW_RATIO = 3
+# No lower bound exceeds this. The simulator lowers it, since it scales only the bytes of model data.
+MAX_BYTES_PER_S = 1e12
 _DELIVERY_COUNT, _UPPER_BOUND_COUNT, _PAYLOAD_COUNT = 32, 3, 9
 # A lower bound raises later upper bounds for this long, so that a short outage is not taken for a slow link.
 _RECENT_ROUNDS = 3
@@ -133,6 +135,7 @@ class LinkMeter:
             total_bytes += each.size_bytes
             if each.started_at <= started_at:
                 bytes_per_s = max(bytes_per_s, total_bytes / max(now - each.started_at, 1e-3))
+        bytes_per_s = min(bytes_per_s, MAX_BYTES_PER_S)
         self._deliveries.append(delivery := _Delivery(started_at, now, size_bytes, bytes_per_s))
         is_outdated = now > self._fastest.ended_at + _RETENTION_ROUNDS * self._clock.period_s
         if is_outdated or bytes_per_s > self._fastest.bytes_per_s:

@@ -19,6 +19,7 @@ from pushsum.overlay.effects import Archive, Effects
 from pushsum.overlay.overlay import OverlayConfig
 from pushsum.peer import core_factory
 from pushsum.results import Estimate, Receipt, Status
+from pushsum.rpc import link_meter
 from pushsum.storage.share_format import SHARE_FORMAT
 from pushsum.storage.store import STATE_NAME, SnapshotPolicy, Store, read_state
 from pushsum.testing.simulator.crashes import CrashInjector, SimulatedCrash
@@ -268,7 +269,9 @@ class Device:
     def run_guarded(self, action: Callable[[], T]) -> T | None:
         """Call `action`, and end the process if it crashes, its disk fails or its handover finishes."""
         sizes = override_sizes(self._environment.stripe_count, self._environment.chunk_size_bytes)
-        with sizes, override_globals(self._overrides):
+        # Manifests and joins are not scaled, and would show a faster link than the one that carries model data.
+        max_rate = link_meter, "MAX_BYTES_PER_S", self.config.host.bytes_per_s / self._world.network.links.model_scale
+        with sizes, override_globals([*self._overrides, max_rate]):
             try:
                 result = action()
                 self._observe_peer()
