@@ -26,7 +26,7 @@ from pushsum.base.saved_clock import SavedClock
 from pushsum.base.weights import to_units
 from pushsum.overlay.clock import Clock
 from pushsum.progress.activity import Activity, Announcer, limit_step_weight
-from pushsum.progress.trainer_table import TrainerTable
+from pushsum.progress.trainer_table import MAX_EXCESS_FRACTION, TrainerTable
 from pushsum.settings import SwarmSettings
 from pushsum.storage.migrations.format3_merges import Format3Progress
 from pushsum.wire.messages.collections import Capability, UploadKind
@@ -69,8 +69,7 @@ class Step:
     base: StepBase | None = None
     last_base_step_count: int = 0
     manifest: Manifest = Manifest()  # noqa: RUF009
-    # Whether it is heavier than announced, and its author had missed a block. The rules then limit only the total of
-    # its block, so the model gives it a block of its own.
+    # Whether it is heavier than announced, and its author had missed a block. Only the owner then limits it.
     is_unlimited: bool = False
 
 
@@ -203,7 +202,9 @@ class StepModel:
     def handle_publish(self):
         if offered := self.list_offered_steps():
             steps = self.rng.sample(offered, self.rng.randint(1, len(offered)))
-            self.write_block([each for each in steps if each.is_unlimited][:1] or steps)
+            # Such a step could take the share of an unannounced one from its base, which `check_means` leaves out.
+            bases = {each.base.step_count for each in steps if each.is_unlimited and each.is_announced}
+            self.write_block([each for each in steps if each.is_announced or each.base.step_count not in bases])
 
     def handle_transfer(self):
         data, self.table = self.table.encode_pending(self.progress), TrainerTable(self.clock)
@@ -269,7 +270,8 @@ class StepModel:
     def check_means(self):
         totals = defaultdict(float)
         for step in (each for each in self.steps if each.is_announced):
-            totals[step.base_indexes] += self.progress.merged.values[step.index]
+            coefficient = self.progress.merged.values[step.index]
+            totals[step.base_indexes] += max(0.0, coefficient - MAX_EXCESS_FRACTION * step.is_unlimited)
         if (total := max(totals.values(), default=0.0)) > 1 + 1e-9:
             raise ModelViolationError(f"overshoot: the steps from one base count {total:.3f} times their mean")
 

@@ -125,9 +125,7 @@ def test_first_steps_that_are_all_heavier_than_announced_count_equally(weight):
         assert get_value(swarm, "a") == pytest.approx(index / 4)
 
 
-@pytest.mark.parametrize(
-    "offline_rounds", [8, pytest.param(0, marks=expect_failure("W321: its author cannot know of the first block yet"))]
-)
+@pytest.mark.parametrize("offline_rounds", [8, 0])
 def test_a_heavier_step_that_is_saved_offline_does_not_take_the_share_of_a_later_one(offline_rounds):
     swarm = start_swarm()
     announce_steps(swarm, "ab")
