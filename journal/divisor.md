@@ -40,15 +40,15 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 ## Wrong guesses
 
 - **The table can travel with the request for a transfer.** Jobs end together, and their withdrawals then arrived between that request and the transfer. It now follows the reply.
-- **The model's first version found no flaw, so there is none.** In 20,000 seeds, 3 overshot by up to 33%. Each had a step that was heavier than announced, and whose author had not yet seen the first block. See the limits. The model now gives such a step a block of its own, and passes those 20,000 seeds.
+- **The model's first version found no flaw, so there is none.** In 20,000 seeds, 3 overshot by up to 33%. Each had a step that was heavier than announced, and whose author had not yet seen the first block. See the limits. The owner now limits each base of a block by itself.
 
 ## Limits
 
 - **A failover loses the table.** Connected trainers announce themselves to the new owner at its first heartbeat. One that cannot reach it until its first block is not counted there. Only the stopped owner knew of it.
   Replicating every announcement would send each phone 20,000 of them a round.
 - **An announcement is not acknowledged.** The fault search showed that a forwarder's suspend lost it, so it now goes to a random peer if its next hop is gone. One that is in transit at a stop waits for its repetition.
-- **A step can be saved with a weight above its announcement while the first block from its base is on its way,** or in the 2 rounds before its peer notices that it is cut off. It is immutable, and shares one divisor with its block. The owner raises that divisor so that the block counts only what was
-  reserved for its steps. The model then moves no further than announced, but the heavy step's base can get a part of the other steps' share. Raising the divisor until that step alone fits would let one phone cancel a round.
+- **A step can be saved with a weight above its announcement while the first block from its base is on its way,** or in the 2 rounds before its peer notices that it is cut off. It is immutable, and shares one divisor with its block. The owner raises that divisor until the steps from each base count only what was
+  reserved for them. It ignores an excess of up to 0.1% of the cohort, or one phone of 20,000 that returns with such a step would shorten a round severalfold.
 - Progress that a trainer has deferred across a restart has the base of its new announcement, since stopping withdrew the old one.
 
 ## Cost
@@ -56,7 +56,7 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 - A block with a late step is divided by the greatest cohort since its base. A phone that returns in the evening with a step of the morning thus shortens that block to the night's divisor. [H480](bugs/H480-late-steps-shorten-blocks.md) limits how often.
 - A withdrawal that is lost, as when the owner stops at the same moment, shortens the steps of one base, if those follow within K rounds.
 - Stripes whose owners know different trainers have different divisors. After a failover that lasts for the steps of one base, where it lasted for 2.5 rounds.
-- The owner's table takes about 25 ms of a server core for 20,000 offers, and 20 to 60 ms for a block. An offer grows from 58 to 66 bytes, and a steady trainer sends one for each step, where it sent two. A transfer passes on 21 bytes a trainer.
+- The owner's table takes about 25 ms of a server core for 20,000 offers, and 20 to 60 ms for a block. An offer grows from 58 to 66 bytes, and a steady trainer sends one for each step, where it sent two. A transfer passes on 33 bytes a trainer.
 
 In the simulator, 24 trainers with weights from 200 to 2,000 each made a step of 1 a round, for 80 rounds. The table has the model's progress a round, for three seeds.
 A trainer that stops is absent for 5 rounds, and the cohort's padding and failovers cost both rules alike.

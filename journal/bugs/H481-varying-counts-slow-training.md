@@ -34,6 +34,13 @@ The table has the model's move for a round of all jobs over their mean, in the s
 **What remains.** A block that mixes two bases is divided by the greater of their weights, which differ by chance. That, and the reserve that light rounds still waste, cost up to 16% with 10 phones. The first part should fall with the root of their number.
 
 **Cost.** A late round of a phone whose counts vary counts with about 0.4 of its mean count by calculation, where it had 0.62. After a lasting rise of the counts, that lasts for 7 rounds instead of one.
-More steps are heavier than announced, which is where [W321](W321-trainers-leave-the-divisor.md) has a limit.
+
+**Three errors that came with it.** 12,000 seeds of the step model found the first two, and the first 3,000 neither. The fault search found the third.
+
+| Error | Fix |
+|---|---|
+| A transfer dropped silent trainers, since an earlier block's cohort had them. That block may now be of older bases. | The transfer has them too. |
+| A merge with a repeated step raises the step count, so one model had two. A step from the lower did not limit one from the higher. | A block counts as one of the last merge's base at least. |
+| A divisor was 1e40, probably because an offer's excess over its announcement was more than the weight of a block that lacked that step. | The excess is a ratio of the offers alone. |
 
 **Tests.** `tests/training/test_varying_counts.py`, `tests/protocol/test_overlapping_steps.py`, and the mutant `COHORT_HAS_OLDEST_BASE`.

@@ -120,6 +120,8 @@ class BranchHeader:
     authors: RecentAuthors = field(default_factory=RecentAuthors)
     # That of the last block whose projection had one.
     common_rms: CommonRms = ()
+    # The `step_count` after the last merge, which can have raised it without adding a step.
+    merged_step_count: Height = 0
 
     @property
     def step_count(self) -> int:
@@ -262,8 +264,11 @@ class Progress:
         divisors = divisors.add_block(parent.header.manifest, block.manifest, manifest, divisor, digest)
         cohorts, authors = parent.header.cohorts, parent.header.authors
         if block.cohort is not None:
-            cohorts, authors = add_cohort(cohorts, block.cohort), authors.add_block(author_ids)
+            # A base from before a merge may be the same model as the merge.
+            cohort = replace(block.cohort, step_count=max(block.cohort.step_count, parent.header.merged_step_count))
+            cohorts, authors = add_cohort(cohorts, cohort), authors.add_block(author_ids)
         header, values = replace(header, author_divisors=divisors, cohorts=cohorts, authors=authors), parent.values
+        header = replace(header, merged_step_count=parent.header.merged_step_count)
         if len(mass):
             values = _add_mass(values, mass, block.divisor)
             round_values(values, block.grids, head.chain_id, head.height)
@@ -284,7 +289,8 @@ class Progress:
             return merged
         sources = [(each.header.manifest, each.header.author_divisors) for each in branches]
         divisors = merge_divisors(sources, merged.header.manifest)
-        return Branch(replace(merged.header, author_divisors=divisors), merged.values)
+        header = replace(merged.header, author_divisors=divisors, merged_step_count=merged.header.step_count)
+        return Branch(header, merged.values)
 
 
 def _add_steps(manifest: Manifest, added: Manifest) -> Manifest:

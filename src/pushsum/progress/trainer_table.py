@@ -25,6 +25,8 @@ from pushsum.overlay.clock import Clock
 from pushsum.wire.messages.offers import EntryOffer
 
 _MAX_TRAINER_COUNT = 200_000
+# A block may exceed the mean of a base by this much. Otherwise one heavier step would shorten 20,000 others.
+MAX_EXCESS_FRACTION = 1e-3
 _FIELD_FORMATS = {
     "peer_id": "Q",
     # That of its saved steps. A copy of a disk offers the steps that it has inherited under a new peer id.
@@ -53,7 +55,14 @@ _UNLIMITED = 2**63 - 1
 _NO_BASE = StepBase(_UNLIMITED, 0.0)
 # A row of `TrainerList.data`. `remaining_s` is the time until the trainer counts as silent.
 _TRANSFER_DTYPE = np.dtype(
-    [("peer_id", "<u8"), ("weight", "<f8"), ("age_s", "<f4"), ("remaining_s", "<f4"), ("is_first", "?")]
+    [
+        ("peer_id", "<u8"),
+        ("weight", "<f8"),
+        ("age_s", "<f4"),
+        ("remaining_s", "<f4"),
+        ("is_first", "?"),
+        ("max_base_step_count", "<i8"),
+    ]
 )
 # A running trainer announces itself to a new owner within this long, plus a timeout.
 _TRANSFER_ROUNDS = 2
@@ -139,9 +148,8 @@ class TrainerTable:
         first_weights = np.minimum(others["next_weight"] * cohort.first_step_growth, cohort.max_first_step_weight)
         weight = block_weight + float(np.maximum(weights, first_weights * others["is_first"]).sum())
         raised_weight, shared_weight = _weigh_later_steps(authors, block_weight)
-        reserved_fraction = max(1 - float(authors["excess_weight"].sum()) / block_weight, 1 / MAX_COHORT_WEIGHT)
-        min_divisor = find_peak_weight(progress.cohorts, base_step_count) / reserved_fraction
-        min_divisor = max(min_divisor, weight + shared_weight)
+        peak_weight = find_peak_weight(progress.cohorts, base_step_count)
+        min_divisor = max(peak_weight * _measure_excess(authors, peak_weight), weight + shared_weight)
         newest_base = self._find_newest_base(authors, header.manifest, progress.step_count)
         cohort = replace(cohort, step_count=newest_base, weight=min(weight + raised_weight, MAX_COHORT_WEIGHT))
         peer_ids = {*author_ids.tolist(), *others["peer_id"].tolist()}
@@ -150,11 +158,11 @@ class TrainerTable:
     def encode_pending(self, progress: Progress) -> bytes:
         """Return the trainers that the next owner must count even if they cannot reach it."""
         rows, now = self._remove_stale_trainers(), self._clock.now
-        rows = rows[rows["max_base_step_count"] == _UNLIMITED]
         rows = rows[self._find_pending(rows, progress)]
         sent = np.empty(len(rows), _TRANSFER_DTYPE)
         sent["peer_id"], sent["weight"], sent["is_first"] = rows["peer_id"], _compute_weights(rows), rows["is_first"]
         sent["age_s"], sent["remaining_s"] = now - rows["received_at"], rows["silent_at"] - now
+        sent["max_base_step_count"] = rows["max_base_step_count"]
         return sent.tobytes()
 
     def merge_pending(self, data: bytes, timeout_s: float) -> None:
@@ -171,7 +179,7 @@ class TrainerTable:
         sent = sent[~np.isin(sent["peer_id"], self._read_rows()["peer_id"])][: _MAX_TRAINER_COUNT - len(self._rows)]
         rows, max_remaining_s = np.zeros(len(sent), _ROW_DTYPE), _TRANSFER_ROUNDS * self._clock.period_s + timeout_s
         rows["peer_id"] = rows["author_id"] = sent["peer_id"]
-        rows["max_base_step_count"] = rows["base_step_count"] = _UNLIMITED
+        rows["max_base_step_count"], rows["base_step_count"] = sent["max_base_step_count"], _UNLIMITED
         rows["received_at"] = now - sent["age_s"].astype(np.float64)
         rows["silent_at"] = now + np.minimum(sent["remaining_s"].astype(np.float64), max_remaining_s)
         rows["next_weight"], rows["is_first"], rows["is_explicit"] = sent["weight"], sent["is_first"], True
@@ -242,6 +250,18 @@ def _compute_excess_weight(step_weight: float, base: StepBase, previous: bytes |
     if (cohort := find_first_cohort(progress.cohorts, base.step_count)) is None:
         return 0.0
     return max(0.0, step_weight - cohort.compute_reserved_weight(base.announced_weight, is_first=base.is_first))
+
+
+def _measure_excess(authors: Array, peak_weight: float) -> float:
+    """Return the greatest factor by which the steps from one base outweigh what its first block has reserved."""
+    if not authors["excess_weight"].any():
+        return 1.0
+    _, indexes = np.unique(authors["base_step_count"], return_inverse=True)
+    weights = np.bincount(indexes, authors["step_weight"])
+    reserved_weights = np.bincount(indexes, authors["step_weight"] - authors["excess_weight"])
+    has_excess = weights - reserved_weights > MAX_EXCESS_FRACTION * peak_weight
+    ratios = weights / np.maximum(reserved_weights, weights / MAX_COHORT_WEIGHT + np.finfo(float).tiny)
+    return float(ratios[has_excess].max(initial=1.0))
 
 
 def _weigh_later_steps(authors: Array, block_weight: float) -> tuple[float, float]:
