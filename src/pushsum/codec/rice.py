@@ -24,6 +24,8 @@ _QUOTIENT_BIT_COUNT = 6
 _SAMPLE_COUNT = 8192
 # In bits a value above the entropy: about what `encode_integers` needs, plus the error of the sample.
 _MAX_REDUNDANCY = 0.065
+# If the sample alone exceeds that by this much, the other values are not ranked.
+_SAMPLE_MARGIN = 0.04
 # A higher ratio of the largest magnitude to the RMS shows heavy tails, before any rank is computed.
 _MAX_PEAK_RATIO = 8
 
@@ -38,14 +40,14 @@ def encode_rice(indexes: Array) -> list[bytes] | None:
     if peak > _MAX_PEAK_RATIO * rms:
         return None
     low_bit_count = max(0, peak.bit_length() - _QUOTIENT_BIT_COUNT)
-    quotients = np.zeros(len(indexes) + len(indexes) % 2, np.int8)
-    quotients[: len(indexes)] = indexes >> low_bit_count
-    ranks = _build_rank_tables()[1].take(quotients.view("<u2"), mode="wrap")
-    # The best parameter for a geometric distribution. The factor is the logarithm of the golden ratio.
-    rice_bit_count = int(0.4812 * (ranks[:: len(ranks) // _SAMPLE_COUNT | 1].mean() + 0.5)).bit_length()
+    max_bits_per_value = _estimate_entropy(sample, rms) + _MAX_REDUNDANCY - low_bit_count
+    sample_ranks = _rank_pairs(sample, low_bit_count)
+    if _count_code_bits(sample_ranks) > (max_bits_per_value + _SAMPLE_MARGIN) * len(sample):
+        return None
+    ranks = _rank_pairs(indexes, low_bit_count)
+    rice_bit_count = _choose_rice_bit_count(ranks)
     ends = np.cumsum((ranks >> rice_bit_count).astype(np.intp) + 1)
-    bits_per_value = low_bit_count + (rice_bit_count * len(ranks) + int(ends[-1])) / len(indexes)
-    if bits_per_value > _estimate_entropy(sample, rms) + _MAX_REDUNDANCY:
+    if rice_bit_count * len(ranks) + int(ends[-1]) > max_bits_per_value * len(indexes):
         return None
     unary_bits = np.zeros(ends[-1] + 1, np.bool_)
     unary_bits[ends] = True
@@ -72,6 +74,23 @@ def decode_rice(reader: Reader, count: int) -> Array:
     indexes: Array = quotients.astype(np.int16 if low_bit_count <= 8 else np.int32)
     _append_low_bits(reader, indexes, low_bit_count)
     return indexes
+
+
+def _rank_pairs(indexes: Array, low_bit_count: int) -> Array:
+    quotients = np.zeros(len(indexes) + len(indexes) % 2, np.int8)
+    quotients[: len(indexes)] = indexes >> low_bit_count if low_bit_count else indexes
+    ranks: Array = _build_rank_tables()[1].take(quotients.view("<u2"), mode="wrap")
+    return ranks
+
+
+def _choose_rice_bit_count(ranks: Array) -> int:
+    """Return the best parameter for a geometric distribution. The factor is the logarithm of the golden ratio."""
+    return int(0.4812 * (ranks[:: len(ranks) // _SAMPLE_COUNT | 1].mean() + 0.5)).bit_length()
+
+
+def _count_code_bits(ranks: Array) -> int:
+    rice_bit_count = _choose_rice_bit_count(ranks)
+    return (rice_bit_count + 1) * len(ranks) + int((ranks >> rice_bit_count).sum())
 
 
 def _estimate_entropy(sample: Array, rms: float) -> float:

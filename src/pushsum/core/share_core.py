@@ -349,7 +349,7 @@ class ShareCore:
         """Return whether the estimate is current and that update is published; 0 stands for no update."""
         node = self._set_time(now)
         is_published = update_index <= 0 or node.engine.is_update_published(update_index)
-        return node.is_current and is_published and not node.upgrade.is_update_open(update_index)
+        return is_published and node.is_current and not node.upgrade.is_update_open(update_index)
 
     def request_partner_estimate(self, now: float) -> None:
         self._set_time(now)

@@ -258,12 +258,15 @@ class Engine:
 
         An update that counts only in a block of this peer is not published until a neighbor has that block.
         """
-        indexes = [each.find_first_unpublished() for each in self._stripes]
-        indexes += [each.ownership.own_blocks.find_first_unreplicated() for each in self._stripes]
-        return max(0, min((each - 1 for each in indexes if each is not None), default=update_count))
+        return min(self._iterate_published_limits(), default=update_count)
 
     def is_update_published(self, update_index: int) -> bool:
-        return self.find_published_index(update_index) >= update_index
+        return all(each >= update_index for each in self._iterate_published_limits())
+
+    def _iterate_published_limits(self) -> Iterator[int]:
+        for stripe in self._stripes:
+            indexes = stripe.find_first_unpublished(), stripe.ownership.own_blocks.find_first_unreplicated()
+            yield from (max(0, each - 1) for each in indexes if each is not None)
 
     def is_update_final(self, update_index: int) -> bool:
         """Return whether the update is in a final sum of every stripe, and another disk has that sum."""
