@@ -1,10 +1,11 @@
 """Limits how many large downloads share this peer's link, in each direction. See journal/catching-up.md.
 
 If all shared the link, all would finish late, and none could be passed on meanwhile. A neighbor that is refused asks
-another one, or this one again.
+another one, or this one again. For the same reason, the admitted ones start one after another.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable
 
 from pushsum.base.limits import BoundedDict
@@ -19,6 +20,9 @@ _FAST_UPLOAD_COUNT = 3
 _PROMPT_ROUNDS = 0.6
 # Without one, a further download is admitted after this time, which doubles with each.
 _FIRST_PROBE_ROUNDS = 0.3
+# The next reply follows after this part of the time that the last one takes at the link's measured rate. That rate is
+# a lower bound, so the time is limited too.
+_SPACING_RATIO, _MAX_SPACING_ROUNDS = 0.85, 0.05
 # A slow peer has this many downloads in each direction. One that stalls stops counting after these times.
 _SLOW_DOWNLOAD_COUNT = 2
 _MAX_SLOW_UPLINK_ROUNDS, _MAX_SLOW_DOWNLINK_ROUNDS = 16.0, 1.5
@@ -28,14 +32,19 @@ _MAX_WAITING_COUNT = 1024
 
 
 class Uplink:
-    def __init__(self, clock: Clock, is_slow: Callable[[], bool]) -> None:
+    def __init__(self, clock: Clock, is_slow: Callable[[], bool], get_bytes_per_s: Callable[[], float] = float) -> None:
+        """`get_bytes_per_s` returns the link's rate, or 0 if that is unknown."""
         self._is_slow = is_slow
+        self._get_bytes_per_s = get_bytes_per_s
         self._clock = clock
         # Each with its start, oldest first.
         self._downloads: list[tuple[Request[CallBody], float]] = []
         # By peer id and stripe index, the first and the last refusal.
         self._waiting = BoundedDict[tuple[int, int], tuple[float, float]](_MAX_WAITING_COUNT)
         self._overdue_admitted_at = -math.inf
+        # For each admitted download that has yet to start, the function that sends its reply, and its size.
+        self._queued_replies: deque[tuple[Callable[[], None], int]] = deque()
+        self._next_reply_at = -math.inf
 
     def try_admit(self, peer_id: int, stripe_index: int) -> bool:
         """Return whether that neighbor may download a part of that stripe now."""
@@ -56,6 +65,11 @@ class Uplink:
         if self._is_slow() or not is_caller_slow:
             self._downloads.append((request, self._clock.now))
 
+    def queue_reply(self, send_reply: Callable[[], None], size_bytes: int) -> None:
+        """Call `send_reply` for a recorded download, once the previous one has had the link to itself."""
+        self._queued_replies.append((send_reply, size_bytes))
+        self._send_due_replies()
+
     def advance(self) -> None:
         if self._downloads:
             cutoff = self._clock.now - _PROMPT_ROUNDS * self._clock.period_s
@@ -64,8 +78,19 @@ class Uplink:
             self._downloads = [
                 (each, start)
                 for each, start in self._downloads
-                if each.state is RequestState.ANSWERED and start >= min_start
+                if each.state is RequestState.PENDING or (each.state is RequestState.ANSWERED and start >= min_start)
             ]
+        self._send_due_replies()
+
+    def _send_due_replies(self) -> None:
+        while self._queued_replies:
+            is_busy = any(each.state is RequestState.ANSWERED for each, _ in self._downloads)
+            if is_busy and not self._clock.is_due(self._next_reply_at):
+                return
+            send_reply, size_bytes = self._queued_replies.popleft()
+            send_reply()
+            spacing_s = _SPACING_RATIO * size_bytes / (self._get_bytes_per_s() or math.inf)
+            self._next_reply_at = self._clock.now + min(spacing_s, _MAX_SPACING_ROUNDS * self._clock.period_s)
 
     def _has_capacity(self) -> bool:
         ages = [(self._clock.now - start) / self._clock.period_s for _, start in self._downloads]
@@ -116,6 +141,6 @@ class Link:
     """All stripes share one."""
 
     def __init__(self, context: Context, is_slow: Callable[[], bool]) -> None:
-        self.uplink = Uplink(context.clock, is_slow)
+        self.uplink = Uplink(context.clock, is_slow, lambda: context.calls.upload_meter.load.bytes_per_s)
         self.downlink = Downlink(context.clock, is_slow)
         self.slow_sources = SlowSources(context)

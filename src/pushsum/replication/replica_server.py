@@ -1,6 +1,7 @@
 """Answers the catch-up requests for one stripe: with recent blocks if they suffice, and otherwise with whole states."""
 
 import math
+from functools import partial
 
 from pushsum.accounts.account import Account, Block, Head
 from pushsum.accounts.branches import Branch, BranchHead, StepBlock
@@ -11,6 +12,7 @@ from pushsum.replication.recent_blocks import RecentBlocks, find_account_blocks,
 from pushsum.roster.context import Context
 from pushsum.rpc.cache import ExpiringCache
 from pushsum.rpc.calls import Request
+from pushsum.wire.messages import calls
 from pushsum.wire.messages.catch_up import CatchUpReply, CatchUpRequest, Origin
 from pushsum.wire.messages.shares import CallBody
 
@@ -62,9 +64,13 @@ class ReplicaServer:
             origin if step_blocks else None,
             has_rivals,
         )
-        request.send_reply(reply, payloads)
         if is_large:
             self._uplink.record_download(request, is_caller_slow=body.is_slow)
+        # A smaller download takes mostly round trips, in which the link is idle.
+        if is_large and not body.is_slow and (size_bytes := sum(map(len, payloads))) > calls.CHUNK_SIZE_BYTES:
+            self._uplink.queue_reply(partial(request.send_reply, reply, payloads), size_bytes)
+        else:
+            request.send_reply(reply, payloads)
 
     def advance(self) -> None:
         self._uplink.advance()
