@@ -37,17 +37,30 @@ def test_no_peer_aggregates_two_stripes_although_their_offers_differ():
     assert max(loads.values()) == 1
 
 
-def test_a_swap_keeps_the_update_count_and_the_best_capability_of_each_batch():
+@pytest.mark.parametrize(("author_count", "max_fraction"), [(30, 0), (100, 0), (2000, 0.1)])
+def test_two_peers_seldom_upload_to_each_other(author_count, max_fraction):
+    rng, uploads = random.Random(2), set()
+    offers = create_offers(author_count, rng)
+    for index in range(STRIPE_COUNT):
+        received = [replace(each, stripe_index=index) for each in offers]
+        for batch in plan_batches(received, [], MIN_COUNT, index, rng, STRIPE_COUNT):
+            uploads |= {(each, batch.aggregator) for each in batch.members if each != batch.aggregator}
+    assert sum(each[::-1] in uploads for each in uploads) <= max_fraction * len(uploads)
+
+
+def test_moving_aggregators_keeps_each_update_count_and_the_capabilities_of_all_aggregators():
     rng = random.Random(1)
     offers = create_offers(1000, rng, (Capability.RELAYED, Capability.BUDGETED, Capability.REACHABLE))
     offers = {each.author: replace(each, has_update=index >= 9) for index, each in enumerate(offers)}
     plans = (plan_batches(list(offers.values()), list(offers), MIN_COUNT, 0, rng, count) for count in (1, STRIPE_COUNT))
-    for plain, assigned in zip(*plans, strict=True):
-        kinds = [
-            sorted((offers[key].capability, offers[key].has_update) for key in each.members)
-            for each in (plain, assigned)
-        ]
-        assert kinds[0] == kinds[1] and offers[assigned.aggregator].capability == kinds[0][-1][0]
+    plain, assigned = (
+        (
+            [sum(offers[key].has_update for key in each.members) for each in plan],
+            sorted(offers[each.aggregator].capability for each in plan),
+        )
+        for plan in plans
+    )
+    assert plain == assigned
 
 
 @pytest.mark.parametrize(("batch_count", "level_count"), [(2, 1), (4, 1), (5, 2), (13, 2), (64, 3), (250, 4)])

@@ -53,7 +53,7 @@ def plan_batches(
 
     A batch's aggregator is its reachable member with the index `rotation`, so that each stripe has another. One with
     a budget is the last choice. If there is none, the aggregator is one of `outsiders`.
-    See `_assign_aggregators` for large collections.
+    `_assign_aggregators` and `_shift_aggregators` keep several stripes from delaying each other.
     """
     ordered = sorted(offers, key=lambda each: each.position)
     updates, others = [each for each in ordered if each.has_update], [each for each in ordered if not each.has_update]
@@ -67,13 +67,29 @@ def plan_batches(
     capable = [_list_capable(group) for group in members]
     if stripe_count > 1 and len(members) >= _MIN_ASSIGNED_BATCH_COUNT:
         _assign_aggregators(members, capable, stripe_count)
+    aggregators = {index: each[rotation % len(each)] for index, each in enumerate(capable) if each}
+    if stripe_count > 1:
+        _shift_aggregators(members, aggregators)
     return [
         BatchPlan(
-            candidates[rotation % len(candidates)].author if candidates else rng.choice(outsiders),
+            aggregators[index].author if index in aggregators else rng.choice(outsiders),
             tuple(each.author for each in group),
         )
-        for group, candidates in zip(members, capable, strict=True)
+        for index, group in enumerate(members)
     ]
+
+
+def _shift_aggregators(members: list[list[EntryOffer]], aggregators: dict[int, EntryOffer]) -> None:
+    """Move each of `aggregators`, which are by batch index, to the previous batch.
+
+    Otherwise two members would upload different stripes to each other, and each one's requests would wait on their
+    connection behind its own upload. With two batches, that would still be so.
+    """
+    for has_update in (False, True):
+        homes = [(index, each) for index, each in aggregators.items() if each.has_update == has_update]
+        for (index, replaced), (_, moved) in itertools.pairwise(homes + homes[:1] if len(homes) > 2 else ()):
+            members[index] = [moved if each is replaced else each for each in members[index]]
+            aggregators[index] = moved
 
 
 def _list_capable(group: Sequence[EntryOffer]) -> list[EntryOffer]:
