@@ -38,6 +38,7 @@ from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.workloads import Workload
 from pushsum.wire.messages import MESSAGE_SERIALIZER
+from pushsum.wire.messages.batches import MemberRequest
 from pushsum.wire.messages.collections import Capability, Collection, UploadKind
 from pushsum.wire.messages.handover import Confirmation
 from pushsum.wire.messages.metrics import OfferedWindow
@@ -147,7 +148,11 @@ class Fleet:
 
     def _answer_call(self, call: Call[CallBody], data: bytes) -> None:
         start_ns, member_ids = time.process_time_ns(), []
-        if isinstance(body := decode_body(data, 1), SumRequest | HolderRequest):
+        if isinstance(body := decode_body(data, 1), MemberRequest):
+            # The owner aggregates a lone batch itself, which needs real members.
+            call.cancel()
+            return
+        if isinstance(body, SumRequest | HolderRequest):
             member_ids = [each.peer_id for batch in body.batches for each in batch.members]
             self._meter.totals["plan_decoding_us"] += (time.process_time_ns() - start_ns) // 1000
         if isinstance(body, HolderRequest):

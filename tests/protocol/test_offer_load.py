@@ -6,6 +6,7 @@ import numpy as np
 
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Lane
+from pushsum.aggregation.collector import Collector
 from pushsum.base.contacts import Contact
 from pushsum.wire.messages.collections import Capability, UploadKind
 from pushsum.wire.messages.offers import Offerer, OfferList
@@ -13,6 +14,7 @@ from pushsum.wire.packed_offers import decode_offers, encode_offers
 from tests.protocol.faults import record_messages
 from tests.protocol.support import (
     FixedWorkload,
+    assert_converges_to,
     create_swarm,
     find_name,
     find_non_owner,
@@ -74,3 +76,12 @@ def test_an_offer_of_an_update_passes_a_forwarder_that_has_suspended():
     swarm.submit_update(author, {"w": np.ones(8)})
     wait_until(swarm, lambda: any(each[1:3] == (owner, "offer") for each in sent))
     assert trackers[author].route is route
+
+
+def test_an_owner_checks_an_offer_again_only_after_a_block(monkeypatch):
+    swarm, _, author = create_pair()
+    checked, is_outdated = [], Collector._is_outdated
+    monkeypatch.setattr(Collector, "_is_outdated", lambda *each: checked.append(each[1]) or is_outdated(*each))
+    swarm.submit_update(author, {"w": np.ones(8)})
+    assert_converges_to(swarm, 1.5)
+    assert len(checked) == 1

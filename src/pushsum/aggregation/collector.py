@@ -8,6 +8,9 @@ so end soon. See journal/block-drafts.md.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import groupby
+from operator import attrgetter
+from weakref import ref
 
 from pushsum.accounts.sums import Lane, Sum
 from pushsum.aggregation import plan
@@ -47,11 +50,13 @@ _OFFER_ROUNDS = 2.5
 _MIN_PACED_MEMBER_COUNT, _SMALL_COLLECTION_FRACTION, _SMALL_COLLECTION_ROUNDS = 64, 1 / 8, 4
 
 
-@dataclass(frozen=True, slots=True)
+@dataclass(slots=True)
 class _Pending:
     offer: EntryOffer
     first_at: float
     last_at: float
+    # The last result of `_get_version` with which it was not outdated.
+    version: object = None
 
 
 class Collector:
@@ -161,15 +166,16 @@ class Collector:
         peer_id = offer.author.peer_id
         if len(self._pending) >= _MAX_OFFER_COUNT or self._is_outdated(offer):
             return
-        if offer.divisor_units > self._context.state.get_weight_units(self._stripe_index):
+        if offer.divisor_units and offer.divisor_units > self._context.state.get_weight_units(self._stripe_index):
             return
-        if any(peer_id in each.author_ids for each in self._drafts):
+        if self._drafts and any(peer_id in each.author_ids for each in self._drafts):
             if self._tasks.epochs is None:
                 self._deferred[peer_id] = _Pending(offer, offered_at, offered_at)
             return
-        if (known := self._pending.get(self._get_key(offer))) is None:
+        if (known := self._pending.get(key := self._get_key(offer))) is None:
             self._offered_at = self._context.clock.now
-        self._pending[self._get_key(offer)] = _Pending(offer, known.first_at if known else self._offered_at, offered_at)
+        first_at = known.first_at if known else self._offered_at
+        self._pending[key] = _Pending(offer, first_at, offered_at, self._get_version())
         self._recheck_at = -math.inf
 
     def _take_released_offers(self) -> list[tuple[EntryOffer, float]]:
@@ -180,12 +186,18 @@ class Collector:
         return [(each.offer, each.last_at) for each in deferred.values()]
 
     def _remove_expired_offers(self) -> None:
-        cutoff = self._compute_offer_cutoff()
+        cutoff, version = self._compute_offer_cutoff(), self._get_version()
         self._pending = {
             key: each
             for key, each in self._pending.items()
-            if each.last_at > cutoff and not self._is_outdated(each.offer)
+            if each.last_at > cutoff and (each.version is version or self._recheck_offer(each, version))
         }
+
+    def _recheck_offer(self, pending: _Pending, version: object) -> bool:
+        """Return whether `pending` is still of use after a block, which has led to `version`."""
+        if is_current := not self._is_outdated(pending.offer):
+            pending.version = version
+        return is_current
 
     def _is_round_due(self, first_at: float) -> bool:
         """`first_at` is the time of the oldest pending offer."""
@@ -246,6 +258,10 @@ class Collector:
         is_small = is_small and settings.min_aggregation_count <= self._count_expected_authors()
         is_urgent = any(each.is_stopping for each in offers)
         return self._context.has_masked_batches and is_small and not is_urgent
+
+    def _get_version(self) -> object:
+        """Return the same object for as long as `_is_outdated` has the same results."""
+        return ref(self._context.state.accounts[self._stripe_index])
 
     def _is_outdated(self, offer: EntryOffer) -> bool:
         counted = self._context.state.accounts[self._stripe_index].total.manifest
@@ -325,8 +341,8 @@ class Collector:
         return True
 
     def _select_additions(self, draft: BlockDraft) -> list[EntryOffer]:
-        offers = [each.offer for each in self._pending.values() if not each.offer.is_slow]
-        offers = [each for each in offers if not self._is_outdated(each)]
+        fast, version = (each for each in self._pending.values() if not each.offer.is_slow), self._get_version()
+        offers = [each.offer for each in fast if each.version is version or self._recheck_offer(each, version)]
         return _group_by_kind(_omit_duplicate_retries(offers), self._min_count).get(draft.offer_kind, [])
 
     def _finish_collection(self, draft: BlockDraft, finished: OpenCollection, result: Sum) -> None:
@@ -433,9 +449,9 @@ def _group_by_kind(offers: Sequence[EntryOffer], min_count: int) -> dict[UploadK
     """
     groups: dict[UploadKind, list[EntryOffer]] = {}
     retries = [each for each in offers if each.kind.needs_full_batch and each.kind.doubted_ids]
-    for offer in offers:
-        if not (offer.kind.needs_full_batch and offer.kind.doubted_ids):
-            groups.setdefault(offer.kind, []).append(offer)
+    for kind, run in groupby(offers, attrgetter("kind")):
+        if not (kind.needs_full_batch and kind.doubted_ids):
+            groups.setdefault(kind, []).extend(run)
     # Trainers differ in whether they wait for a full batch. Those that do need the others to fill it.
     step_kind = next((kind for kind in groups if kind.lane is Lane.STEP), UploadKind(Lane.STEP))
     held, others = (groups.get(replace(step_kind, needs_full_batch=each), []) for each in (True, False))

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from weakref import ref
 
 from pushsum.accounts.branches import BranchHead, StepBlock
 from pushsum.accounts.cohorts import Cohort, find_peak_weight
@@ -65,11 +66,13 @@ class StepWriter(Collector):
         # The time of the last block of fast steps, and the number of its authors and of the offers that it left.
         self._written_at, self._expected_count = -math.inf, 0
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
+        # `Timeouts.request_s` as of the last advance, since it is too costly to compute for each offer.
+        self._request_s = context.connections.timeouts.request_s
 
     def handle_offer(self, offer: EntryOffer) -> None:
         """Take `offer`, which with an empty manifest only says whether its author is training."""
         offer = self._history.classify_offer(offer)
-        self._trainers.record_offer(offer, self._replica.progress, self._context.connections.timeouts.request_s)
+        self._trainers.record_offer(offer, self._replica.progress, self._request_s)
         if offer.manifest:
             previous_count = len(self._pending)
             super().handle_offer(offer)
@@ -78,6 +81,7 @@ class StepWriter(Collector):
 
     def take_finished(self) -> list[tuple[OpenCollection, Sum]]:
         """Return no sum of steps on a model that another origin has replaced since their collection started."""
+        self._request_s = self._context.connections.timeouts.request_s
         open_ids = {each.collection.collection_id for each in self._drafts}
         self._base_step_counts = {key: each for key, each in self._base_step_counts.items() if key in open_ids}
         count = self._context.state.step_logs[self._stripe_index].origin_change_count
@@ -171,6 +175,9 @@ class StepWriter(Collector):
 
     def _count_expected_authors(self) -> int:
         return self._trainers.compute_totals().count
+
+    def _get_version(self) -> object:
+        return ref(self._replica.progress)
 
     def _is_outdated(self, offer: EntryOffer) -> bool:
         progress = self._replica.progress
