@@ -59,5 +59,5 @@ retries, notices, and above all the masked stop (about 330 lines) are more than 
 ## Limits
 
 - A peer that stops with fewer than two neighbors that have its names is exposed, and so is one that offers after all others. Both are counted.
-- An upload is lost if its attempt fails after its author has stopped. Cover is lost if the stopping peer crashes before it has passed the sum on.
+- An upload is lost if its aggregator fails after its author has stopped ([L412](bugs/L412-stop-during-metric-batch.md)). Cover is lost if the stopping peer crashes before it has passed the sum on.
 - Two sides of a partition are never added, because their results have no manifests.

@@ -7,8 +7,24 @@ Without any fault, a member failed by starting its own stop between the invitati
 
 **Fix.** A member that has accepted any invitation postpones its stop, as it did for cover. Of 32 simulated stops of 9 peers in 12 around the collection, 8 lost examples before and 5 after, and the mean loss fell from 6.6% to 0.8%.
 
-**Still open.** A batch can still fail after an upload, above all if a member falls asleep. The stopping peer cannot wait for that timeout within its 2 s.
-It cannot hand a covered copy over either: if the first upload counts after all, the owner must drop that copy, and with it the neighbors' cover, which they have subtracted. An uncovered copy would expose its values.
-Cover that is a copy too, and is subtracted only by an owner that uses it, would need another kind of sum. It was not built.
+A batch could still fail after an upload, above all if a member fell asleep, and the stopping peer cannot wait for that timeout within its 2 s. It now asks the aggregator to end the attempt, 0.5 s after its upload at the earliest (`metrics/flush.py`).
+The aggregator repeats the batch without the silent members, while the peer is still there. If no repeat follows, the peer hides its values among its neighbors, like any that it has not sent. An aggregator's own stop waits for its batch too.
 
-**Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails` is expected to fail.
+In 32 simulated stops of 9 peers in 12, from the first invitation on, half had a member that fell asleep after its reply:
+
+| | Runs with a sleeper that lost examples | Mean loss in those 16 runs | Runs without a sleeper that lost any | Exposed uploads |
+|---|---|---|---|---|
+| Before | 16 | 78% | 0 | 44 |
+| After | 2 | 1% | 0 | 16 |
+
+| Rejected | Reason |
+|---|---|
+| Always hand a covered copy over | If the first upload counts after all, the owner must drop that copy, and with it the neighbors' cover, which they have subtracted. An uncovered copy would expose its values. |
+| A short timeout for every batch of metrics | It drops slow members also when nobody stops. |
+| The neighbors of the failed member reveal their masks | The stopped peer may be one of them. |
+
+**Still open.** The upload is lost if the aggregator, the owner or a peer between them fails after the author has stopped. Metrics are in memory only, so that is the loss of any crash.
+
+**Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch` and `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes` is expected to fail.
+
+**Cost.** One call in a stop within 5 rounds of an upload, and up to 1.25 s of that stop's 2 s. A member that takes over 0.5 s longer than a stopping one waits for the next collection.

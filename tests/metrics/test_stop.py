@@ -63,19 +63,32 @@ def test_a_member_that_stops_after_its_invitation_does_not_void_the_batch():
     assert read_loss(swarm, collector, 6) == (expected_mean, 21)
 
 
-@expect_failure("L412: a stopping peer takes its upload for delivered")
-def test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails():
+@pytest.mark.parametrize("method", METHODS)
+def test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails(method):
     swarm = create_fleet("abcdef")
     expected_mean, messages, collector = record_losses(swarm, "abcdef"), record_messages(swarm), find_collector(swarm)
     paused_name, stopping_name, *_ = sorted(swarm.devices.keys() - {collector})
     wait_for_invitation(swarm, messages, paused_name)
     swarm.devices[paused_name].pause()
     swarm.scheduler.run_for(1)
-    stop_peers(swarm, stopping_name, "close")
+    stop_peers(swarm, stopping_name, method)
     swarm.run_rounds(2.5)
     swarm.devices[paused_name].resume()
     run_until_round(swarm, 24.1)
     assert read_loss(swarm, collector, 6) == (expected_mean, 21)
+
+
+@expect_failure("L412: only the aggregator has the upload")
+def test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes():
+    swarm = create_fleet("abcdef")
+    collector = find_collector(swarm)
+    names = sorted(swarm.devices.keys() - {collector})
+    expected_mean = record_losses(swarm, names)
+    run_until_round(swarm, 8)
+    stop_peers(swarm, names[0], "close")
+    swarm.devices[collector].stop()
+    run_until_round(swarm, 24.1)
+    assert read_loss(swarm, names[1], 6) == (expected_mean, 15)
 
 
 @pytest.mark.parametrize("paused_name", "bcd")

@@ -73,6 +73,8 @@ class BatchTask:
         self._collection = collection
         self._bounds = context.get_bounds(collection)
         self._attempt_count = 0
+        # Of each attempt that has requested uploads.
+        self._batch_ids: list[int] = []
         self._calls: list[Call[CallBody]] = []
         # After INVITING: each member with its header and its request, and the sum of masked uploads.
         self._members: list[tuple[Contact, SumHeader, MassRequest]] = []
@@ -102,6 +104,13 @@ class BatchTask:
         for call in self._calls:
             if not call.is_finished:
                 call.cancel()
+
+    def abort_attempt(self, batch_id: int) -> bool:
+        """Return whether the masked attempt `batch_id` has failed. One that still waits for an upload fails now."""
+        if self._batch_ids[-1:] != [batch_id] or self._state is _State.INVITING:
+            return batch_id in self._batch_ids
+        self.cancel()
+        return self.result is None or not self.result.manifest
 
     def _start_calls(self, state: _State, bodies: Sequence[tuple[Contact, CallBody]]) -> None:
         self._state = state
@@ -164,6 +173,7 @@ class BatchTask:
         self._members = []
         self._masked_sum = None if batch_format is None else MaskedSum(self._bounds, batch_format)
         batch_id, keys = context.rng.getrandbits(63), [reply.public_key for _, reply in ring]
+        self._batch_ids.append(batch_id)
         # A batch of metrics closes its chain to a ring, since a stopping peer has no time for UNMASKING.
         keys = [b"", *keys, b""] if self._collection.metric_layout is None else [keys[-1], *keys, keys[0]]
         segment_counts = _count_segment_updates(ring)

@@ -7,6 +7,7 @@ steps, whichever halves were lost. A share is therefore stored and sent times `2
 All of this is soft state. A task that fails loses nothing, since its authors offer their entries again.
 """
 
+from collections import deque
 from collections.abc import Sequence
 from dataclasses import replace
 from typing import Protocol
@@ -28,6 +29,7 @@ from pushsum.wire.messages.shares import CallBody
 from pushsum.wire.messages.trees import BatchPlan, HalfRequest, HolderRequest, SumReply, SumRequest
 
 _MAX_TASK_COUNT = 256
+_MAX_METRIC_BATCH_COUNT = 16
 # A finished holder keeps the halves that its partners have not fetched for this long.
 _HALF_RETENTION_ROUNDS = 4
 
@@ -204,6 +206,17 @@ class Tasks:
         self._holders: dict[tuple[int, int], HolderTask] = {}
         # Each with the time until which its task may still be about to start.
         self._half_requests: list[tuple[Request[CallBody], HalfRequest, float]] = []
+        # Also the finished ones, whose stopping members ask for the outcome.
+        self._metric_batches: deque[BatchTask] = deque(maxlen=_MAX_METRIC_BATCH_COUNT)
+
+    @property
+    def is_summing_metrics(self) -> bool:
+        bodies = (request.body for _, request, _ in self._sums)
+        return any(isinstance(each, SumRequest) and each.collection.metric_layout for each in bodies)
+
+    def abort_metric_attempt(self, batch_id: int) -> bool:
+        """See `BatchTask.abort_attempt`. Call it after `advance`."""
+        return any(task.abort_attempt(batch_id) for task in self._metric_batches)
 
     @property
     def is_busy(self) -> bool:
@@ -231,7 +244,9 @@ class Tasks:
             self.start_holder(replace(body, batches=batches, holders=tuple(map(resolve, body.holders))))
             request.send_reply(Confirmation())
         elif len(batches) == 1:
-            self._sums.append((BatchTask(context, body.collection, batches[0].members), request, bounds))
+            self._sums.append((task := BatchTask(context, body.collection, batches[0].members), request, bounds))
+            if body.collection.metric_layout is not None:
+                self._metric_batches.append(task)
         else:
             self._sums.append((SubtreeTask(context, body.collection, batches), request, bounds))
 

@@ -165,7 +165,7 @@ class Engine:
                 context, neighbors, list_contacts, epochs, self._stripes, has_budget=activity.has_budget
             )
         metrics = metrics or MetricsState(clock, connections, rng, settings.metrics_window_s, counters)
-        self.metrics = MetricsExchange(context, metrics, neighbors, trackers[0], get_keys, list_contacts)
+        self.metrics = MetricsExchange(context, metrics, neighbors, trackers[0], self._tasks, get_keys, list_contacts)
         self._offers = OfferRouter(context, self._stripes, self.metrics.collector)
         self.steps = Steps(
             context, self._stripes, self._joins, self._activity, choose_step_label(state, wall_time, rng)

@@ -15,7 +15,7 @@ from pushsum.base.limits import BoundedDict
 from pushsum.codec.exact import encode_exact
 from pushsum.codec.masked_sums import mask_values
 from pushsum.codec.masking import MaskKeys
-from pushsum.metrics.state import MetricsState
+from pushsum.metrics.state import MaskedUpload, MetricsState
 from pushsum.metrics.totals import VECTOR_EXTENT, encode_vector, hash_name, scale_totals
 from pushsum.roster.context import Context
 from pushsum.rpc.calls import Request
@@ -39,7 +39,7 @@ _OFFER_INTERVAL_ROUNDS = 2
 _MAX_OFFERS_PER_OWNER = 4
 _COVER_FRACTIONS = (0.1, 0.5)
 _MAX_COVER_COUNT = 64
-_PROMISE_TIMEOUT_S = 0.5
+PROMISE_TIMEOUT_S = 0.5
 
 
 @dataclass(slots=True)
@@ -67,6 +67,9 @@ class MetricAuthor:
         """A stop should not take the peer's values before this time, or it would make another's batch fail."""
         return max(self._promises.values(), default=-math.inf)
 
+    def promise_upload(self, collection_id: int) -> None:
+        self._promises.put(collection_id, self._context.clock.now + PROMISE_TIMEOUT_S)
+
     def take_offers(self, offerer: Offerer, owner_incarnation: int) -> list[EntryOffer]:
         """Return the offers to send now. Each new owner gets them again, since it may lack the sums of the last."""
         clock, offers, previous, self._offerings = self._context.clock, [], self._offerings, {}
@@ -90,6 +93,7 @@ class MetricAuthor:
             self._state.adjust_totals(layout.end_round_index, cover, 1)
         if (entry := self._state.entries.get(layout.end_round_index)) is not None:
             entry.collection_ids.discard(collection.collection_id)
+            entry.unconfirmed_upload = entry.unconfirmed_upload if entry.collection_ids else None
         if (content := self._find_entry(collection, layout)) is not None:
             manifest, has_values = content.manifest, bool(_select_totals(content.totals, layout))
         elif self._find_cover_totals(layout):
@@ -98,7 +102,7 @@ class MetricAuthor:
             request.refuse()
             return
         if collection.collection_id not in self.stopping_entries:
-            self._promises.put(collection.collection_id, self._context.clock.now + _PROMISE_TIMEOUT_S)
+            self.promise_upload(collection.collection_id)
         request.send_reply(MemberReply(SumHeader(manifest), has_values, self._get_keys().public_key, VECTOR_EXTENT))
 
     def handle_mass_request(self, request: Request[CallBody], body: MassRequest, layout: MetricLayout) -> None:
@@ -112,6 +116,9 @@ class MetricAuthor:
         else:
             seeds = self._get_keys().derive_seeds(masks.batch_id, masks.previous_key, masks.next_key)
             request.send_reply(Confirmation(), [mask_values(vector, bounds, masks.batch_format, seeds)])
+            if not layout.is_cover and (entry := self._state.entries[layout.end_round_index]).content.totals:
+                collection_id, now = body.collection.collection_id, self._context.clock.now
+                entry.unconfirmed_upload = MaskedUpload(request.sender, collection_id, masks.batch_id, now)
 
     def count_exposure(self) -> None:
         """Count that this peer's values have left it in a sum of fewer than MIN_CONTRIBUTOR_COUNT peers' values."""

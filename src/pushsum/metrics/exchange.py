@@ -6,10 +6,12 @@ window ends > notices activate it > peers offer > the owner collects > it finish
 import math
 from collections.abc import Callable, Sequence
 
+from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
 from pushsum.codec.masking import MaskKeys
 from pushsum.metrics.author import MetricAuthor
 from pushsum.metrics.collector import MetricCollector
+from pushsum.metrics.flush import UploadFlusher
 from pushsum.metrics.forwarder import SumForwarder
 from pushsum.metrics.notices import NoticeGossip
 from pushsum.metrics.state import MetricsState
@@ -20,7 +22,7 @@ from pushsum.roster.owners import OwnerTracker
 from pushsum.rpc.calls import Request
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.handover import Confirmation
-from pushsum.wire.messages.metrics import MetricSumsRequest
+from pushsum.wire.messages.metrics import MetricFlushRequest, MetricSumsRequest
 from pushsum.wire.messages.offers import EntryOffer, Offerer
 from pushsum.wire.messages.shares import CallBody
 
@@ -32,6 +34,7 @@ class MetricsExchange:
         state: MetricsState,
         neighbors: Neighbors,
         tracker: OwnerTracker,
+        tasks: Tasks,
         get_keys: Callable[[], MaskKeys],
         list_contacts: Callable[[], Sequence[Contact]],
     ) -> None:
@@ -42,8 +45,9 @@ class MetricsExchange:
         self._author = MetricAuthor(context, state, get_keys)
         self._forwarder = SumForwarder(context, state)
         self.collector = MetricCollector(context, state)
+        self._flusher = UploadFlusher(context, state, self._author, tasks)
         self._stop = MetricsStop(
-            context, state, neighbors, self._author, self.collector, self._forwarder, list_contacts
+            context, state, neighbors, self._author, self.collector, self._forwarder, self._flusher, list_contacts
         )
         self.notices = NoticeGossip(context, state, neighbors)
 
@@ -61,6 +65,8 @@ class MetricsExchange:
                 for content in body.sums:
                     self._state.hold_sum(content)
                 request.send_reply(Confirmation())
+            case MetricFlushRequest():
+                self._flusher.handle_request(request, body)
             case MemberRequest() if (layout := body.collection.metric_layout) is not None:
                 self._author.handle_member_request(request, body.collection, layout)
             case MassRequest() if (layout := body.collection.metric_layout) is not None:
@@ -77,6 +83,7 @@ class MetricsExchange:
         route, is_stopping = self._tracker.route, is_ready_to_stop or self._state.is_closing
         is_owner = route is not None and route.next_hop_id == self._context.state.peer_id
         self._forwarder.finish_calls()
+        self._flusher.advance(is_stopping=is_stopping and self._state.stop_deadline is not None)
         # A link can outlast its peer's reachability by several rounds.
         heard_at = max((each.connection.heard_at for each in self._neighbors.linked), default=-math.inf)
         self.collector.advance(may_collect=is_owner and not is_stopping, heard_at=math.inf if is_alone else heard_at)

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field, replace
 from fractions import Fraction
 
 from pushsum.accounts.manifest import Manifest
+from pushsum.base.contacts import Contact
 from pushsum.metrics.history import MetricsHistory
 from pushsum.metrics.recorder import MetricRecorder
 from pushsum.metrics.results import FleetMetrics
@@ -37,6 +38,14 @@ _STEP_COUNTER_NAMES = {
 }
 
 
+@dataclass(frozen=True, slots=True)
+class MaskedUpload:
+    aggregator: Contact
+    collection_id: int
+    batch_id: int
+    sent_at: float
+
+
 @dataclass(slots=True)
 class Entry:
     """This peer's part of a closed window."""
@@ -44,6 +53,8 @@ class Entry:
     content: MetricSum
     # The collections that may have it. While there is one, its content must not change.
     collection_ids: set[int] = field(default_factory=set)
+    # Its last upload, until the aggregator has invited it again or a stop has asked for the outcome.
+    unconfirmed_upload: MaskedUpload | None = None
 
 
 @dataclass(slots=True)

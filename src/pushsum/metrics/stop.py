@@ -9,6 +9,7 @@ from pushsum.base.contacts import Contact
 from pushsum.metrics.author import MetricAuthor
 from pushsum.metrics.collector import MetricCollector
 from pushsum.metrics.cover import CoverBatch
+from pushsum.metrics.flush import UploadFlusher
 from pushsum.metrics.forwarder import SumForwarder
 from pushsum.metrics.state import MetricsState
 from pushsum.roster.context import Context
@@ -35,6 +36,7 @@ class MetricsStop:
         author: MetricAuthor,
         collector: MetricCollector,
         forwarder: SumForwarder,
+        flusher: UploadFlusher,
         list_contacts: Callable[[], Sequence[Contact]],
     ) -> None:
         self._context = context
@@ -43,6 +45,7 @@ class MetricsStop:
         self._author = author
         self._collector = collector
         self._forwarder = forwarder
+        self._flusher = flusher
         self._list_contacts = list_contacts
         self._batches: list[CoverBatch] = []
         self._turn_delay_s = context.rng.uniform(0, STOP_TIMEOUT_S - _MIN_BATCH_TIME_S)
@@ -80,7 +83,7 @@ class MetricsStop:
 
     def _has_work(self, route: OwnerRoute | None) -> bool:
         has_entries = bool(self._state.recorder.get_values() or self._list_unsent_end_rounds())
-        is_summing = bool(self._batches) or self._collector.is_collecting
+        is_summing = bool(self._batches) or self._collector.is_collecting or self._flusher.has_open_batch
         return has_entries or is_summing or bool(self._forwarder.list_unsent_sums(route))
 
     def _advance_batches(self) -> None:

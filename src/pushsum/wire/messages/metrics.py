@@ -111,6 +111,16 @@ class MetricSumsRequest:
 
 
 @dataclass(frozen=True, slots=True)
+class MetricFlushRequest:
+    """A stopping member asks its aggregator to end the attempt `batch_id` now, unless that has succeeded.
+
+    A `Confirmation` states that the attempt has failed. A refusal states that it has succeeded, or is unknown.
+    """
+
+    batch_id: Identifier
+
+
+@dataclass(frozen=True, slots=True)
 class MetricsNotice:
     """The windows that every peer should offer, and the last that the sender has finished."""
 
