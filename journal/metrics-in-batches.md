@@ -51,7 +51,7 @@ One simulated run each of `benchmarks/fleet_metrics.py --nat --peers 200`. The f
 
 Release 0.4 sent 890 bytes a round for metrics at 1,000 peers, and its count was off by 0.5%, or 3.9% with that churn.
 In the worst window here, the owner had counted 199 of 200 peers when it was lost, and the next got 192 offers. A copy of the owner's sums on
-one neighbor would have kept the rest. That is not built.
+one neighbor would have kept the rest. It was [added later](bugs/L412-stop-during-metric-batch.md).
 
 The code did not shrink. `metrics/` and its messages have about 1,540 lines, against 944. Push-sum and its markers went, but exact digits,
 retries, notices, and above all the masked stop (about 330 lines) are more than they were.

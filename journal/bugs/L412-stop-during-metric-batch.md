@@ -16,6 +16,9 @@ In 32 simulated stops of 9 peers in 12, from the first invitation on, half had a
 |---|---|---|---|---|
 | Before | 16 | 78% | 0 | 44 |
 | After | 2 | 1% | 0 | 16 |
+| With the copy below, and later changes of the collections | 0 | 0% | 0 | 18 |
+
+On 7 real processes with 160 ms round trips, one member was paused 1.2 to 1.44 s after a window's end, and three others got SIGTERM 0.4 s later. Of four such windows, three had 400 of 700 examples before, and all had 700 after.
 
 | Rejected | Reason |
 |---|---|
@@ -23,8 +26,10 @@ In 32 simulated stops of 9 peers in 12, from the first invitation on, half had a
 | A short timeout for every batch of metrics | It drops slow members also when nobody stops. |
 | The neighbors of the failed member reveal their masks | The stopped peer may be one of them. |
 
-**Still open.** The upload is lost if the aggregator, the owner or a peer between them fails after the author has stopped. Metrics are in memory only, so that is the loss of any crash.
+A crash of the owner also lost the values of all authors that had stopped since their uploads, for the 5 rounds until the window finishes. The owner now gives one neighbor a copy of each sum, unless a name has fewer than 3 contributors in it.
 
-**Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch` and `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes` is expected to fail.
+**Still open.** The upload of an author that stops is lost if the aggregator, the owner or a peer between them fails before that copy exists. Metrics are in memory only, so that is the loss of any crash.
 
-**Cost.** One call in a stop within 5 rounds of an upload, and up to 1.25 s of that stop's 2 s. A member that takes over 0.5 s longer than a stopping one waits for the next collection.
+**Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch` and `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes` has the crash, and is expected to fail before the sum.
+
+**Cost.** The copy has 24 bytes for each peer of the fleet, once a window, between two peers and back. One call in a stop within 5 rounds of an upload, and up to 1.25 s of that stop's 2 s. A member that takes over 0.5 s longer than a stopping one waits for the next collection.

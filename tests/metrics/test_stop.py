@@ -78,15 +78,24 @@ def test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails(
     assert read_loss(swarm, collector, 6) == (expected_mean, 21)
 
 
-@expect_failure("L412: only the aggregator has the upload")
-def test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes():
+@pytest.mark.parametrize(
+    "is_summed", [True, pytest.param(False, marks=expect_failure("L412: only the aggregator has the upload"))]
+)
+def test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes(is_summed):
     swarm = create_fleet("abcdef")
     collector = find_collector(swarm)
     names = sorted(swarm.devices.keys() - {collector})
     expected_mean = record_losses(swarm, names)
-    run_until_round(swarm, 8)
-    stop_peers(swarm, names[0], "close")
+    if is_summed:
+        run_until_round(swarm, 8)
+    else:
+        wait_for_invitation(swarm, record_messages(swarm), names[1])
+        swarm.devices[names[1]].pause()
+        swarm.scheduler.run_for(1)
     swarm.devices[collector].stop()
+    stop_peers(swarm, names[0], "close")
+    if not is_summed:
+        swarm.devices[names[1]].resume()
     run_until_round(swarm, 24.1)
     assert read_loss(swarm, names[1], 6) == (expected_mean, 15)
 

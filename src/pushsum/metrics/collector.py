@@ -167,7 +167,12 @@ class MetricCollector:
         added = _list_contributors([window.offers[key] for key in manifest.list_author_ids() if key in window.offers])
         totals = add_totals(totals, {name: total for name, total in added.items() if name in totals})
         has_omitted_names = not added.keys() <= totals.keys()
-        self._state.hold_sum(MetricSum(end_round, window.round_count, manifest, census, totals, has_omitted_names))
+        # A copy of a sum of fewer authors would expose their values to one more peer.
+        needs_copy = bool(totals) and all(
+            len(each.contributor_ids) >= MIN_CONTRIBUTOR_COUNT for each in totals.values()
+        )
+        collected = MetricSum(end_round, window.round_count, manifest, census, totals, has_omitted_names)
+        self._state.hold_sum(collected, needs_copy=needs_copy)
 
 
 def _list_contributors(offers: Sequence[_Offered]) -> dict[str, MetricTotal]:

@@ -93,4 +93,6 @@ class MetricsExchange:
             return []
         if not is_owner and self._state.stop_deadline is None:
             self._forwarder.forward_to_owner(route)
+        elif self._state.stop_deadline is None:
+            self._forwarder.copy_collected_sums(route, self._neighbors)
         return self._author.take_offers(offerer, route.heartbeat.owner.incarnation)

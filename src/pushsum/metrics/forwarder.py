@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from pushsum.base.contacts import Contact
 from pushsum.metrics.state import HANDED_OVER, HeldSum, MetricsState
 from pushsum.roster.context import Context
+from pushsum.roster.neighbors import Neighbors
 from pushsum.roster.owners import OwnerRoute
 from pushsum.rpc.calls import Call
 from pushsum.wire.messages.metrics import MAX_SUMS_PER_REQUEST, MetricSumsRequest
@@ -33,7 +34,7 @@ class SumForwarder:
             if call.reply is not None:
                 self._asked_ids.discard(call.contact.peer_id)
                 for each in sums:
-                    each.forwarded_for = destination
+                    each.forwarded_for, each.needs_copy = destination, False
             elif call.is_finished:
                 self._failed_at = self._context.clock.now
         self._calls = [each for each in self._calls if not each[0].is_finished]
@@ -55,6 +56,16 @@ class SumForwarder:
         sums = [each for each in held if each.forwarded_for != destination]
         if sums and context.clock.is_due(self._failed_at + context.clock.period_s / 2):
             self._send_sums(connection.contact, sums, destination)
+
+    def copy_collected_sums(self, route: OwnerRoute, neighbors: Neighbors) -> None:
+        """Have a neighbor keep the owner's sums. A next owner could not collect those of authors that have stopped."""
+        context, held = self._context, (each for sums in self._state.sums.values() for each in sums.values())
+        if self._calls or not (sums := [each for each in held if each.needs_copy]):
+            return
+        available = neighbors.list_available()
+        if available and context.clock.is_due(self._failed_at + context.clock.period_s / 2):
+            receiver = max(available, key=lambda each: (each.capability, context.rng.random()))
+            self._send_sums(receiver.contact, sums, route.heartbeat.owner.incarnation)
 
     def hand_over_sums(self, sums: list[HeldSum], receivers: Sequence[Contact]) -> None:
         """Send `sums` to the first of `receivers` that has not been asked, unless an answer may be about to come."""

@@ -62,6 +62,8 @@ class HeldSum:
     content: MetricSum
     # The incarnation of the owner for which another peer has taken it, or HANDED_OVER.
     forwarded_for: int | None = None
+    # Whether this peer has collected it as the owner, and no other peer has it yet.
+    needs_copy: bool = False
 
 
 class MetricsState:
@@ -146,13 +148,13 @@ class MetricsState:
         if is_plausible and len(self.active_end_rounds) < MAX_ACTIVE_WINDOW_COUNT:
             self.active_end_rounds.add(end_round)
 
-    def hold_sum(self, content: MetricSum) -> None:
+    def hold_sum(self, content: MetricSum, *, needs_copy: bool = False) -> None:
         """Keep `content`, and forward it even if this peer has done so before, since it has come back."""
         if self._has_other_open_end(content):
             rounds = self.schedule.get_open_rounds()
             content = replace(content, end_round_index=rounds.stop, round_count=len(rounds))
         if not self._is_over(content.end_round_index) and sum(map(len, self.sums.values())) < _MAX_HELD_SUM_COUNT:
-            self.sums.setdefault(content.end_round_index, {})[content.manifest] = HeldSum(content)
+            self.sums.setdefault(content.end_round_index, {})[content.manifest] = HeldSum(content, None, needs_copy)
             if content.totals and content.end_round_index <= self._clock.swarm_round:
                 self.activate_window(content.end_round_index)
 
