@@ -57,8 +57,6 @@ class _OutboundCall(Generic[B]):
     # When the call started or last had a connection. Earlier dial failures do not count.
     connected_at: float
     started_at: float
-    is_persistent: bool
-    has_survived_failure: bool = False
     # The `Transport.running_time` since which there has been no connection.
     disconnected_since: float | None = None
     # The connection and the time of the last request or poll.
@@ -93,13 +91,13 @@ class Caller(Generic[B]):
         # By call id, the unacknowledged releases and the connection on which each was last sent.
         self._releases = BoundedDict[int, tuple[CallRelease, Connection]](MAX_OPEN_RELEASE_COUNT)
 
-    def start_call(self, contact: Contact, body: B, payloads: Sequence[bytes], *, is_persistent: bool) -> Call[B]:
+    def start_call(self, contact: Contact, body: B, payloads: Sequence[bytes]) -> Call[B]:
         call_id = self._next_call_id
         self._next_call_id += 1
         content = self._store.pin_content(self._encode(body), payloads)
         call: Call[B] = Call(contact, partial(self._cancel_call, call_id))
         now = self._transport.clock.now
-        entry = self._open[call_id] = _OutboundCall(call_id, call, content, now, now, is_persistent)
+        entry = self._open[call_id] = _OutboundCall(call_id, call, content, now, now)
         entry.upload = self._transport.upload_meter.start_transfer(contact.peer_id) if content.references else None
         if len(self._open) > MAX_OPEN_CALL_COUNT:
             self._fail_call(entry)
@@ -168,7 +166,7 @@ class Caller(Generic[B]):
 
     def _advance_call(self, entry: _OutboundCall[B], poll_interval_s: float) -> None:
         clock, connections, contact = self._transport.clock, self._transport.connections, entry.call.contact
-        if connections.has_failed(contact, entry.connected_at) and not self._try_survive_failure(entry):
+        if connections.has_failed(contact, entry.connected_at):
             self._fail_call(entry)
         elif (connection := connections.connect(contact)) is None:
             if entry.disconnected_since is None:
@@ -182,14 +180,6 @@ class Caller(Generic[B]):
             entry.connected_at, entry.disconnected_since = clock.now, None
             if connection is not entry.connection or clock.is_due(entry.sent_at + poll_interval_s):
                 self._send_call(entry, connection, is_poll=entry.connection is not None)
-
-    def _try_survive_failure(self, entry: _OutboundCall[B]) -> bool:
-        """A dial that has reached its host counts as failed after one timeout, although its handshake goes on."""
-        dial = self._transport.connections.dials.get(entry.call.contact.address)
-        if not entry.is_persistent or (entry.has_survived_failure and not (dial and dial.has_reached_host)):
-            return False
-        entry.has_survived_failure, entry.connected_at = True, math.nextafter(self._transport.clock.now, math.inf)
-        return True
 
     def _send_call(self, entry: _OutboundCall[B], connection: Connection, *, is_poll: bool) -> None:
         clock, interval_s = self._transport.clock, self._transport.poll_interval_s

@@ -81,17 +81,12 @@ class Calls(Generic[B]):
         """Return how fast the reply to `call` is arriving, or None if the call is finished or local."""
         return self._caller.get_progress(call)
 
-    def start_call(
-        self, contact: Contact, body: B, payloads: Sequence[bytes] = (), *, is_persistent: bool = False
-    ) -> Call[B]:
-        """Call `contact`, at once if it is connected. Raise ValueError if `body` or `payloads` exceeds a limit.
-
-        A call that `is_persistent` survives one failure of its callee, and resumes on a new connection.
-        """
+    def start_call(self, contact: Contact, body: B, payloads: Sequence[bytes] = ()) -> Call[B]:
+        """Call `contact`, at once if it is connected. Raise ValueError if `body` or `payloads` exceeds a limit."""
         self._store.check_outbound(payloads)
         if contact.peer_id == self._own_peer_id:
             return self._start_local_call(contact, body, payloads)
-        return self._caller.start_call(contact, body, payloads, is_persistent=is_persistent)
+        return self._caller.start_call(contact, body, payloads)
 
     def take_requests(self) -> list[Request[B]]:
         """Return the new requests whose payloads are complete, each exactly once."""
