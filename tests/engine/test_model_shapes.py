@@ -1,6 +1,8 @@
 """The bytes of models that are not float32 matrices."""
 
+import ml_dtypes
 import numpy as np
+import pytest
 
 from pushsum.tensors.schema import TensorSchema
 from tests.engine.swarm import Swarm
@@ -31,3 +33,17 @@ def test_the_step_of_a_model_that_is_one_vector_is_compressed(monkeypatch):
     assert bits_per_value < 10
     error = nodes[0].engine.get_estimate() - origin - deltas.mean(axis=0)
     assert np.linalg.norm(error) < 0.4 * np.linalg.norm(deltas.mean(axis=0))
+
+
+@pytest.mark.parametrize(("dtype", "max_bytes_per_value"), [(ml_dtypes.bfloat16, 1.4), (np.float16, 2.1)])
+def test_a_16_bit_model_is_downloaded_in_its_own_width_and_only_by_a_peer_that_lacks_it(
+    monkeypatch, dtype, max_bytes_per_value
+):
+    model = np.random.default_rng(0).standard_normal(SIZE, np.float32).astype(dtype)
+    swarm, _ = create_swarm(monkeypatch, model, 3)
+    assert swarm.sum_counters()["payload_bytes_sent"] < 0.1 * SIZE
+    monkeypatch.setattr("tests.engine.swarm.Node.create_marker", lambda _: np.zeros(SIZE, np.float32))
+    newcomer = swarm.add_node()
+    swarm.run_rounds(4)
+    assert swarm.sum_counters()["payload_bytes_sent"] < max_bytes_per_value * SIZE
+    np.testing.assert_array_equal(newcomer.engine.get_estimate(), 0.75 * model.astype(np.float32))

@@ -24,7 +24,7 @@ from pushsum.accounts.records import (
     StepBlockApplied,
     StepBlockReplicated,
 )
-from pushsum.accounts.sums import compute_model_digest, encode_values
+from pushsum.accounts.sums import Lane, compute_model_digest, encode_values
 from pushsum.accounts.value_grid import ValueGrid, choose_grids
 from pushsum.accounts.version import Version
 from pushsum.base.arrays import Float64Array
@@ -266,11 +266,14 @@ class Replica:
         payloads = [each.data for each in self._context.state.logs[self._stripe.index].entries if each.model_digest]
         models = (account.final.shared_model for account in self.accounts.by_id.values())
         payloads += [encode_values(each.values) for each in models if each]
-        self._cached_models = list(map(self._context.calls.cache_payload, payloads))
+        self._cached_models = [
+            self._context.calls.cache_payload(self._server.packer.pack_model(each)) for each in payloads
+        ]
 
     def _release_joined_models(self) -> None:
         """Free their memory, since they no longer count once the stripe has a branch."""
         drop_joined_models(self._server.recent_blocks)
+        self._server.packer.clear()
         while self._cached_models:
             self._context.calls.evict_payload(self._cached_models.pop())
 
@@ -314,6 +317,7 @@ class Replica:
                 return
             self._save_origin(reply.origin)
         remaining: Iterator[bytes] = iter(payloads)
+        unpack_model = self._server.packer.unpack_model
         for step_block in reply.step_blocks:
             data = next(remaining)
             if self.progress.can_apply(step_block):
@@ -329,10 +333,10 @@ class Replica:
             data = next(remaining)
             self.accounts.check_absorbed_accounts(block)
             if self.accounts.can_apply(block):
-                self._save_block(block, data)
+                self._save_block(block, unpack_model(data) if block.lane is Lane.SHARED_MODEL else data)
                 self._context.counters["blocks_received"] += 1
         for header in reply.accounts:
-            masses = tuple(islice(remaining, header.payload_count))
+            masses = unpack_model(next(remaining)), *islice(remaining, header.payload_count - 1)
             if reply.has_rivals:
                 self._context.save_record(RivalInstalled(self._stripe.index, header, masses))
             else:

@@ -8,6 +8,7 @@ from pushsum.accounts.branches import Branch, BranchHead, StepBlock
 from pushsum.accounts.sums import Heights, Lane
 from pushsum.accounts.value_grid import encode_branch_values, estimate_branch_size_bytes
 from pushsum.replication.link import Uplink
+from pushsum.replication.packed_models import ModelPacker
 from pushsum.replication.recent_blocks import RecentBlocks, find_account_blocks, find_step_blocks
 from pushsum.roster.context import Context
 from pushsum.rpc.cache import ExpiringCache
@@ -36,6 +37,7 @@ class ReplicaServer:
         self.recent_step_blocks = RecentBlocks[StepBlock](
             estimate_branch_size_bytes(state.schema, stripe), lambda: state.progress[stripe_index].manifest
         )
+        self.packer = ModelPacker(stripe)
         # The first branch, if this run has built it from its own model.
         self.origin: Origin | None = None
         # The flag is whether the stripe has a branch, which removes the joined models from an account.
@@ -55,7 +57,8 @@ class ReplicaServer:
             request.refuse()
             return
         payloads = [data for _, data in step_blocks] + [data for each in branches for data in self._encode_state(each)]
-        payloads += [data for _, data in blocks] + [data for each in accounts for data in self._encode_state(each)]
+        payloads += [self.packer.pack_model(data) if each.lane is Lane.SHARED_MODEL else data for each, data in blocks]
+        payloads += [data for each in accounts for data in self._encode_state(each)]
         reply = CatchUpReply(
             tuple(block for block, _ in step_blocks),
             tuple(each.header for each in branches),
@@ -81,11 +84,11 @@ class ReplicaServer:
         head = state.head if isinstance(state, Account) else state.header.head
         key = head, bool(self._context.state.progress[self._stripe.index].branches)
         if (payloads := self._encodings.get(key)) is None:
-            payloads = (
-                state.encode_payloads(bounds)
-                if isinstance(state, Account)
-                else [encode_branch_values(state.values, bounds)]
-            )
+            if isinstance(state, Account):
+                model, *masses = state.encode_payloads(bounds)
+                payloads = [self.packer.pack_model(model), *masses]
+            else:
+                payloads = [encode_branch_values(state.values, bounds)]
             self._encodings.put(key, payloads, 0, clock.now + _ENCODING_RETENTION_ROUNDS * clock.period_s)
         return payloads
 
