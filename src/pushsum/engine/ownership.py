@@ -51,7 +51,7 @@ _TERM_ROUND_COUNT = 16
 _MIN_TERM_ROUNDS = 2
 # From this many members, a stripe's offers take so much CPU that an owner passes all stripes but one on at once.
 _MIN_SPREAD_MEMBER_COUNT = 64
-_TRANSFER_ROUNDS = _CONSENT_ROUNDS = 3
+_TRANSFER_ROUNDS, _CONSENT_ROUNDS = 3, 0.5
 # An owner whose collection of fast authors takes this long may have a slow link, and avoids the role for a while.
 _STALL_ROUNDS, _AVOIDANCE_ROUNDS = 4, 360
 # A successor has run for this long, or for half as long as the owner. That excludes a peer in a crash loop.
@@ -188,7 +188,7 @@ class Ownership:
         else:
             self._ownerless_since = None
             self._watch_owner(self._tracker.route, situation)
-        self._update_term()
+        self._update_term(situation)
         if (term := self.term) is None:
             self.remainders.advance()
             route = self._tracker.route
@@ -246,14 +246,28 @@ class Ownership:
 
     def _watch_owner(self, route: OwnerRoute, situation: Situation) -> None:
         is_silent = route.next_hop_id != self._context.state.peer_id and self._deputy.detect_silence(route)
-        if is_silent and situation.capability > Capability.SLOW and not self._replica.is_catching_up:
+        if is_silent and situation.capability > Capability.SLOW and not self._must_catch_up(situation):
             self._context.counters["silent_owners_replaced"] += 1
             self._deputy.record_takeover(route)
             self._tracker.record_silence(route.heartbeat)
             if self._tracker.route is None:
                 self._take_role(situation)
 
-    def _update_term(self) -> None:
+    def _must_catch_up(self, situation: Situation) -> bool:
+        """Return whether the role must wait for a download. Blocks that only slow peers have can take many rounds.
+
+        A peer that has synced in this run goes on without those, as it would in a partition.
+        """
+        replica, index = self._replica, self._stripe.index
+        if not replica.is_catching_up:
+            return False
+        if replica.synced_at in (None, -math.inf) or situation.capability <= Capability.SLOW:
+            return True
+        version, reporting = replica.version, self._neighbors.list_reporting()
+        ahead = {each.capability for each in reporting if not version.has_reached(each.versions.get(index, version))}
+        return ahead != {Capability.SLOW}
+
+    def _update_term(self, situation: Situation) -> None:
         route, account_id = self._tracker.route, None
         if route is not None and route.heartbeat.account_id in self.owned_ids:
             # A restored disk may own the account only at an old height.
@@ -263,7 +277,7 @@ class Ownership:
             for collector in self.term.collectors:
                 collector.cancel()
             self.term = None
-        if self.term is None and account_id is not None and not self._replica.is_catching_up:
+        if self.term is None and account_id is not None and not self._must_catch_up(situation):
             context, index = self._context, self._stripe.index
             step_writer = StepWriter(context, self._tasks, self._replica, self._trainers, index, account_id)
             step_writer.late_collected_at = self._late_collected_at
@@ -288,7 +302,7 @@ class Ownership:
         is_due = situation.is_alone or clock.is_due(self._ownerless_since + step_count * step_s)
         # A peer that is cut off misses the heartbeats before its connections time out.
         heard_after = self._ownerless_since - failure_s
-        if not is_due or self._replica.is_catching_up:
+        if not is_due or self._must_catch_up(situation):
             return
         if not (
             situation.is_alone
