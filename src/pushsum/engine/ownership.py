@@ -49,8 +49,6 @@ _WATCH_ROUNDS = 4
 _TERM_ROUND_COUNT = 16
 # No owner passes the role on sooner, unless it is stopping. Reports of the load are stale until then.
 _MIN_TERM_ROUNDS = 2
-# From this many members, a stripe's offers take so much CPU that an owner passes all stripes but one on at once.
-_MIN_SPREAD_MEMBER_COUNT = 64
 _TRANSFER_ROUNDS, _CONSENT_ROUNDS = 3, 0.5
 # An owner whose collection of fast authors takes this long may have a slow link, and avoids the role for a while.
 _STALL_ROUNDS, _AVOIDANCE_ROUNDS = 4, 360
@@ -225,6 +223,8 @@ class Ownership:
             # The first step block needs a join. In pairs, it can also have steps whose offers this peer has not seen.
             has_base = self._replica.progress.branches or not (self._replica.is_catching_up or situation.awaits_model)
             if has_base and self._context.state.get_weight_units(self._stripe.index):
+                # A collection of joins or updates can take many rounds, in which training must go on.
+                is_draining = self._transfer is not None or (is_draining and not term.collector.is_collecting)
                 term.step_writer.start_due_collections(is_alone=situation.is_alone, is_draining=is_draining)
         return holders
 
@@ -455,9 +455,10 @@ class Ownership:
         self.own_blocks.add_block(account_id, head.height, first_index)
 
     def _choose_relief(self, situation: Situation, term: Term) -> Neighbor | None:
-        """Return a neighbor without a stripe, if this peer is crowded or has another stripe of a large swarm."""
+        """Return a neighbor without a stripe, if this peer is crowded or has several other stripes."""
         context, index = self._context, self._stripe.index
-        is_surplus = situation.member_count >= _MIN_SPREAD_MEMBER_COUNT and index in situation.owned_stripe_indexes[1:]
+        # `_choose_successor` passes on one stripe in a term, which suffices for an owner of two.
+        is_surplus = len(situation.owned_stripe_indexes) > 2 and index in situation.owned_stripe_indexes[1:]
         if not (is_surplus or len(context.connections) > tuning.CROWDED_CONNECTION_COUNT):
             return None
         if context.clock.now < max(self._transfer_at, term.started_at + context.clock.period_s):

@@ -5,7 +5,6 @@ from types import ModuleType
 
 from pushsum.accounts import block_rounding, cohorts, manifest
 from pushsum.aggregation import collector, plan
-from pushsum.engine import ownership
 from pushsum.progress import step_author, step_writer
 from pushsum.replication import recent_blocks
 from pushsum.roster import join_gossip
@@ -18,7 +17,6 @@ _RULES: tuple[tuple[tuple[ModuleType, str, tuple[object, ...]], ...], ...] = (
         (collector, "_SMALL_COLLECTION_FRACTION", (1 / 8, 1 / 2)),
     ),
     ((collector, "_MIN_LARGE_BATCH_COUNT", (0, 1)), (step_writer, "_STRAGGLER_BATCH_COUNT", (0, 1))),
-    ((ownership, "_MIN_SPREAD_MEMBER_COUNT", (4, 8)),),
     ((plan, "_MIN_BATCH_COUNTS", ((2, 4, 8),)), (plan, "SPARE_MEMBER_COUNT", (0, 2))),
     (
         (plan, "FAN_IN", (2,)),

@@ -1,0 +1,32 @@
+"""Training goes on while an owner's term ends."""
+
+from pushsum.engine import ownership
+from pushsum.testing.simulator.step_latency import TrainingRun
+from tests.protocol.support import create_swarm, get_node, list_owners, sum_counter
+
+NAMES = "abcdefghijkl"
+
+
+def test_a_transfer_costs_no_round(monkeypatch):
+    monkeypatch.setattr(ownership, "_TERM_ROUND_COUNT", 4)
+    run = TrainingRun(swarm := create_swarm(NAMES, marker_count=512))
+    run.run_rounds(4)
+    transfer_count, run.is_measuring = sum_counter(swarm, "accounts_transferred"), True
+    run.run_rounds(16)
+    assert sum_counter(swarm, "accounts_transferred") >= transfer_count + 4
+    assert len(run.latencies_rounds) >= 14 * len(NAMES) and max(run.latencies_rounds) < 1.5
+
+
+def test_steps_do_not_wait_for_a_long_collection_of_updates_before_a_transfer(monkeypatch):
+    run = TrainingRun(swarm := create_swarm(NAMES, stripe_count=1, marker_count=512))
+    run.run_rounds(4)
+    (owner,) = list_owners(swarm)
+    collector = get_node(swarm, owner).engine._stripes[0].ownership.term.collector
+    monkeypatch.setattr(ownership, "_TERM_ROUND_COUNT", 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(collector, "__class__", type("BusyCollector", (type(collector),), {"is_collecting": True}))
+        run.is_measuring = True
+        run.run_rounds(6)
+    assert list_owners(swarm) == [owner] and len(run.latencies_rounds) >= 4 * len(NAMES)
+    run.run_rounds(2)
+    assert list_owners(swarm) != [owner]
