@@ -69,6 +69,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Group formation](group-formation.md), *replaced* | Which faults kept groups from forming or mixing? |
 | | [NAT traversal](nat-traversal.md) | Who introduces two phones, and at which addresses? |
 | | [Load behind NAT](nat-load.md), *partly replaced* | Why did swarms with few public peers not converge? |
+| | [Handshakes](handshakes.md) | Which connections does a peer need to open? |
 | | [Membership](membership.md), *partly replaced* | Whom does a peer know, and how does a partition heal? |
 | | [Pairwise policy](pairwise-policy.md), *replaced* | Who pushes to whom? |
 | | [Slow peers](slow-peers.md), *replaced* | How do stragglers keep up? |

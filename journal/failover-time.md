@@ -1,9 +1,37 @@
 # How soon is a dead or slow owner replaced?
 
-**Problem.** A step's p99 latency should be at most 4 rounds when all owners are killed. An owner counts as alive for 1.5 rounds and one timeout
-(0.8 rounds) after its heartbeat. The number of peers that open an account then doubles in each step, and that wait grows with the members that are asleep.
+**Problem.** A step's p99 latency should be at most 4 rounds when all owners go silent. With 20,000 real trainers it was 7.0. An owner counted as alive for 1.5 rounds and one timeout
+(0.8 rounds) after its heartbeat. A lottery followed, in which the number of peers that open an account doubles in each step, and whose wait grows with the members that are asleep.
 
-**The step.** `benchmarks/step_latency.py owners`, with 100 simulated peers, 10% slow, one stripe, seeds 0 to 2:
+## Deputies
+
+While the swarm trains, each heartbeat names three of the owner's neighbors, in 2 bytes each. A deputy pings the owner after 0.1 rounds of silence, and waits 0.4 rounds for any message.
+It then pings its other neighbors, to show that its own link works and that it has read its sockets, and opens an account. The second and third deputy ping less often and wait 0.2 and 0.4 rounds longer.
+If all three are gone, the lottery remains.
+
+The new account is younger, so the silent owner's heartbeat would still be preferred. The deputy's heartbeat therefore *voids* it, up to the version that the deputy had.
+As in SWIM, a running owner refutes that with one more heartbeat. It never voids its own, so it keeps its collections, and the deputy hands the empty account over.
+A false failover thus costs three empty blocks and two rounds of repeated offers, and no merge.
+
+| Option | Result |
+|---|---|
+| **Named deputies that ping** | Chosen. A ping also measures the owner's delay, which lengthens the timeout under load. |
+| The owner sends beacons | Not built. Half the messages, but no measurement. |
+| Every neighbor watches | Not built. It needs a lottery again, among up to hundreds for a crowded owner. |
+| More frequent heartbeats | Not built. Each costs every peer a message on every link, and pings cost four peers a stripe. |
+| Deputies for plain updates too | Not built. Idle peers would pay for the pings, and a false failover puts uploads in doubt. |
+
+FIGURES
+
+**Wrong guesses.** The deadline was first computed anew in each batch. The overlay's own timeout then closed the connection and marked the owner as overloaded, which moved the third deputy's deadline by 4 rounds.
+And a deputy whose link to a running owner was broken took over in every round, since the owner still named it. It now waits until it has heard that owner directly.
+
+**The trainers' announcements** reach a new owner after its first heartbeat ([divisor](divisor.md)). Its first step block is therefore written no sooner than half a timeout after the failover, about the time that its first collection takes.
+A trainer that is silent throughout is still unknown to it. Sending the deputies the table would cost the owner 21 bytes a trainer for each change.
+
+## The lottery's step
+
+`benchmarks/step_latency.py owners`, before there were deputies, with 100 simulated peers, 10% slow, one stripe, seeds 0 to 2:
 
 | Step, in rounds | p99, in rounds | Accounts opened |
 |---|---|---|
@@ -13,11 +41,12 @@
 
 A step must outlast the flood of a heartbeat, which takes more hops at 20,000 peers and queues behind chunks. So we kept a margin, and tied the step to a quarter of the timeout.
 
-**Not built.** The owner's neighbors see a killed process at once. Their heartbeat would have to overrule the dead owner's everywhere, which adds a
-message field and false failovers. It would save about 1.3 rounds after a kill, and little after a silent loss, which is how phones go.
+TRANSFERS
+
+## Slow owners
 
 **A slow owner** asked its successor for consent, and the reply waited behind its downloads. On a link of 0.1 bytes a parameter and round it kept its stripe for
-50 rounds with masks, and for over 60 without. It now transfers after 3 rounds without a reply, which is safe, and gives the stripe up in round 18 in both cases.
+50 rounds with masks, and for over 60 without. It now transfers after half a round without a reply, which is safe.
 Without masks, the successor then still waited for the last block, until [polls stopped repeating queued replies](catching-up.md) ([H14](bugs/H14-slow-idle-owner.md)).
 
 **A throttled owner,** which is paused for most of each timeout, now avoids the role after six late rounds in a row ([H47](bugs/H47-throttled-owner.md)).

@@ -34,7 +34,7 @@ those ports failed, however well it was timed. We infer that the router takes th
 |---|---|
 | An unanswered attempt keeps its socket for 10 s, and the next punch to that address continues it | Chosen: 0 of 136 swarms. The late SYN completes a connection, whose reset the routers accept. It costs the kernel's retransmissions of one SYN. |
 | Longer punches | Not tried. They delay the relay for every pair that cannot punch. |
-| A new punch port after a failure | Not tried. Every neighbor would have to observe the new mapping. It alone would cover an end that is over 10 s late. |
+| A new punch port after a failure | Not tried. Every neighbor would have to observe the new mapping. An end that is over 10 s late is covered by [a longer wait](bugs/K21-late-punch.md). |
 
 ## Decisions by reasoning, with no measured alternative
 

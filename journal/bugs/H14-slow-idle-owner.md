@@ -11,3 +11,16 @@
 **Test.** `tests/protocol/test_owner_links.py`.
 
 **Cost.** That verdict expires after 64 rounds, and after twice as many each further time, so such a peer can stall its group again for one transfer.
+
+## With accounts
+
+**Symptom.** In the simulator, the link of an idle owner of two stripes fell to a 300th. The next updates of four fast peers took 24 rounds, even once the owner measured its link within 1.4.
+
+**Cause.** The owner waited 3 rounds for its successor's consent, and wrote the transfer. Requests for that block then queued behind its downloads. Its heartbeats expired, but a peer that was catching up opened no account.
+
+**Fix.** It waits half a round for consent. A peer that has synced in this run takes the role without the blocks that only slow neighbors have, as it would in a partition. The same case takes 4.7 rounds, and 14 peers take 4.4 to 5.8.
+
+**Test.** `tests/protocol/test_slow_owner.py`.
+
+**What remains.** The measurement takes 1.4 to 6 rounds and the heartbeat up to 2.3 more, so the delay can exceed 4 rounds, once. A swarm's first step block still waits for every neighbor's blocks (25 rounds in that case),
+since a model without them could be another origin, whose steps are dropped.

@@ -1,0 +1,22 @@
+# K21: a late punch blocked its pair for 120 s, and some connections need a public host
+
+**Found by.** A review of the known limits, by a language model. The NAT lab then reproduced the first part.
+
+**Symptom.** If one end read its introduction more than 10 s after the other, as after a pause, every punch between the two failed for 120 s, and their traffic took a relay.
+
+**Cause.** The first end closed its unanswered socket after 10 s, while its router kept the entry. The late SYN passed that router, found no socket, and left the entry in a state that [drops all further SYNs](../nat-transport.md).
+
+**Fix.** The socket stays open for 120 s, as long as Linux keeps such an entry without a retransmission. A new punch replaces one that is over 10 s old, since that seldom retransmits. It costs three more SYNs for each failed punch.
+
+**Test.** `test_a_punch_succeeds_after_one_whose_second_end_was_paused` in `tests/testing/test_nat_lab.py`.
+
+**What remains.** A peer keeps 32 such sockets, and an end can be later still. The pair then uses a relay, and its review punches again.
+
+## The rest has no fix
+
+- **A join or restart needs a public host.** A NAT that filters by address passes a packet only after its host has sent one to that source. A process that has just started has no connection, so no running phone can learn that it should.
+  Its first packet must therefore go to a host that accepts unknown sources. Saved punch addresses do not help: the other phone does not expect it, and a restart or a carrier changes the mapping.
+- **A partition heals only through a public address that one side knows.** Once all connections across it have timed out, the same argument applies to every pair of phones. Sending SYNs to every lost phone on a schedule
+  would need both ends to keep their mappings and to choose each other, and costs radio time for phones that are asleep.
+
+Both cost only time. Updates stay on their authors' disks, and each side keeps averaging.
