@@ -21,7 +21,7 @@ A false failover thus costs three empty blocks and two rounds of repeated offers
 | More frequent heartbeats | Not built. Each costs every peer a message on every link, and pings cost four peers a stripe. |
 | Deputies for plain updates too | Not built. Idle peers would pay for the pings, and a false failover puts uploads in doubt. |
 
-FIGURES
+With 48 real trainers on one core, whose event loops waited for it through 60% of each round of 4 s, no deputy took over in 14 rounds.
 
 **Wrong guesses.** The deadline was first computed anew in each batch. The overlay's own timeout then closed the connection and marked the owner as overloaded, which moved the third deputy's deadline by 4 rounds.
 And a deputy whose link to a running owner was broken took over in every round, since the owner still named it. It now waits until it has heard that owner directly.
@@ -41,7 +41,21 @@ A trainer that is silent throughout is still unknown to it. Sending the deputies
 
 A step must outlast the flood of a heartbeat, which takes more hops at 20,000 peers and queues behind chunks. So we kept a margin, and tied the step to a quarter of the timeout.
 
-TRANSFERS
+## Planned transfers
+
+We expected to need the successor's consent in advance, and a way to hand over open collections. Measurement showed otherwise. A transfer follows a block at once, so the successor's heartbeat reaches the trainers
+before that block does, and their next offers go to it. In the simulator, over 32 rounds, with [drafts of blocks](block-drafts.md):
+
+| Swarm | Steps a fast peer and round, with no transfer | With one in 8 rounds |
+|---|---|---|
+| 24 trainers, 8 stripes, 700,000 parameters | 1.00 | 1.00 |
+| 100 trainers, one stripe, a fifth on slow links | 0.93 | 0.92 |
+
+One stall was real: an owner that was draining started no collection of steps while any collection of joins or updates was open. Steps now drain last.
+If slow steps end the drain between two fast blocks, the pending offers are still repeated for the successor. That was not measured.
+
+**Spreading stripes** applied only from 64 members. With 12 trainers and 8 stripes, it changed neither the rate nor the latency, with or without crash loops. It now applies to every owner of more than two stripes.
+Applying it to an owner of two gains at most 2 rounds, once.
 
 ## Slow owners
 
