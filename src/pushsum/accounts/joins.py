@@ -111,7 +111,19 @@ class JoinMap(Mapping[JoinId, Join]):
     def __iter__(self) -> Iterator[JoinId]:
         yield from self.ids.tolist()
 
+    @cached_property
+    def _last_lookup(self) -> dict[JoinId, Join]:
+        """A peer reads its own join in every batch."""
+        return {}
+
     def __getitem__(self, join_id: JoinId) -> Join:
+        if (join := self._last_lookup.get(join_id)) is None:
+            join = self._decode_join(join_id)
+            self._last_lookup.clear()
+            self._last_lookup[join_id] = join
+        return join
+
+    def _decode_join(self, join_id: JoinId) -> Join:
         # Every supported platform is little-endian.
         ids = memoryview(self.data).cast("Q")[:: self.word_count]
         if (index := bisect_left(ids, join_id)) == len(ids) or ids[index] != join_id:

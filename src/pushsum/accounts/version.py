@@ -19,5 +19,8 @@ class Version:
 
     def has_reached(self, other: "Version") -> bool:
         """Return whether this has each account and head of `other`, under the same id and at no lower height."""
-        pairs = (self.heights, other.heights), (self.heads, other.heads)
-        return all(own.get(key, 0) >= height for own, heights in pairs for key, height in heights.items())
+        for own, heights in (self.heights, other.heights), (self.heads, other.heads):
+            for key, height in heights.items():
+                if own.get(key, 0) < height:
+                    return False
+        return True

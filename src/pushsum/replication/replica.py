@@ -49,6 +49,7 @@ _MIN_RETRY_ROUNDS, _MAX_RETRY_ROUNDS = 0.03, 0.25
 # A fast peer waits this long for a fast source that is busy, before it asks a slow one.
 _MAX_BUSY_WAIT_ROUNDS = 1
 _MAX_RELAY_DELAY_ROUNDS = 1.5
+_EMPTY_VERSION = Version()
 _logger = logging.getLogger(__name__)
 
 
@@ -76,6 +77,8 @@ class Replica:
         self._review_at = self._refused_at = -math.inf
         # Whether the next request asks for whole accounts, because this peer's blocks are another branch.
         self._has_fork = False
+        # The last result of `version`.
+        self._version = Version()
         self.recency = Recency(context.clock, neighbors, stripe_index, self._find_unreached)
         # `Witnesses` sets the next four. The heights at this run's start, of accounts that may have grown unseen.
         self.unconfirmed_heights = self.accounts.heights
@@ -96,8 +99,11 @@ class Replica:
 
     @property
     def version(self) -> Version:
-        rival_ids = tuple(sorted(self._context.state.rivals.get(self._stripe.index, ())))
-        return Version(self.accounts.heights, self.progress.heads, rival_ids)
+        state, index, version = self._context.state, self._stripe.index, self._version
+        heights, heads, rivals = state.accounts[index].heights, state.progress[index].heads, state.rivals.get(index, ())
+        if heights is not version.heights or heads is not version.heads or rivals or version.rival_ids:
+            version = self._version = Version(heights, heads, tuple(sorted(rivals)))
+        return version
 
     @property
     def unreplicated(self) -> Version:
@@ -115,7 +121,10 @@ class Replica:
 
     def record_replicas(self, neighbor: Neighbor) -> None:
         """Note which of this peer's blocks `neighbor` has reported. It may stop right after saying so."""
-        index, unreplicated = self._stripe.index, self.unreplicated
+        state, index = self._context.state, self._stripe.index
+        if not (state.logs[index].unreplicated or state.step_logs[index].unreplicated):
+            return
+        unreplicated = self.unreplicated
         for key, height in unreplicated.heights.items():
             if neighbor.has_copy(index, Version({key: height})):
                 self._context.write(BlockReplicated(index, key), False)
@@ -201,7 +210,7 @@ class Replica:
     def _list_sources(self) -> list[Neighbor]:
         index, own = self._stripe.index, self.version
         versions = ((each, each.versions.get(index, own)) for each in self._neighbors.list_reporting())
-        return [each for each, version in versions if version != own and self._find_unreached(version)]
+        return [each for each, version in versions if self._find_unreached(version)]
 
     def _review_source(self, call: Call[CallBody]) -> None:
         """End a slow download if a fast neighbor is ahead too. The next one resumes where it was."""
@@ -225,6 +234,8 @@ class Replica:
         self._downlink.release(self._stripe.index)
 
     def _find_unreached(self, version: Version) -> Version:
+        if not version.rival_ids and self.version.has_reached(version):
+            return _EMPTY_VERSION
         rivals = self._context.state.rivals.get(self._stripe.index, {})
         return Version(
             self.accounts.find_unreached(version.heights),

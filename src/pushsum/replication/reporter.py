@@ -115,7 +115,8 @@ class Reporter:
                 replica.recency.record_first_report(neighbor, own_account_id, account_id)
             if heartbeat is None:
                 continue
-            heartbeat = replace(heartbeat, owner=context.resolve_contact(heartbeat.owner, sender_id))
+            if (owner := context.resolve_contact(heartbeat.owner, sender_id)) is not heartbeat.owner:
+                heartbeat = replace(heartbeat, owner=owner)
             replica.check_heartbeat(heartbeat)
             is_repetition &= not tracker.record_heartbeat(heartbeat, stripe.heartbeat_age_s, sender_id)
             heights = merge_heights(stripe.version.heights, {heartbeat.account_id: heartbeat.height})
@@ -163,17 +164,20 @@ class Reporter:
         ]
         stripes = [self._build_stripe_report(index) for index in range(len(self._replicas))]
 
+        # By role and stripe indexes, the partial reports. One that goes to several neighbors is encoded once.
+        partial_reports: dict[tuple[int, ...], NeighborReport] = {}
+
         def send_report(
             connection: Connection,
             is_partner: bool,
             changed: Sequence[ReplicaReport],
             punch_candidates: tuple[Contact, ...] = (),
         ) -> NeighborReport:
-            sample = self._neighbors.draw_sample() if changed is stripes else None
-            uptime_s = round(context.uptime_s, 1)
-            report = NeighborReport(
-                clock.swarm_time, is_partner, profile, uptime_s, joins_digest, tuple(changed), sample, punch_candidates
-            )
+            key = is_partner, *(each.stripe_index for each in changed)
+            if changed is stripes or (report := partial_reports.get(key)) is None:
+                sample = self._neighbors.draw_sample() if changed is stripes else None
+                header = clock.swarm_time, is_partner, profile, round(context.uptime_s, 1), joins_digest
+                report = partial_reports[key] = NeighborReport(*header, tuple(changed), sample, punch_candidates)
             context.connections.send(connection, report)
             return report
 
@@ -268,7 +272,8 @@ def _is_later_heartbeat(old: OwnerRoute | None, new: OwnerRoute | None, own_id: 
 
 def _is_unreported(stripe: ReplicaReport, reported: _Reported, neighbor: Neighbor) -> bool:
     """A new version is no news for a neighbor that has it, unless that waits for its own blocks to be replicated."""
-    if (known_version := reported.versions.get(stripe.stripe_index)) != stripe.version:
+    known_version = reported.versions.get(stripe.stripe_index)
+    if known_version is not stripe.version and known_version != stripe.version:
         is_waiting = neighbor.capability is Capability.UNAVAILABLE or (
             neighbor.report and neighbor.report.profile.owned_stripe_count
         )

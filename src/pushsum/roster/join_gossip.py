@@ -204,14 +204,16 @@ class JoinGossip:
             return
         reports = {each: each.report for each in self._neighbors.linked if each.report is not None}
         differing = {each: report for each, report in reports.items() if report.joins_digest != self.digest}
+        if not differing:
+            self._repair_at = clock.now + _REPAIR_ROUNDS * clock.period_s if reports else self._repair_at
+            return
         min_count, pause_s = len(context.state.joins), _PROMPT_REPAIR_ROUNDS * clock.period_s
         if clock.now < self._changed_at + pause_s:
             min_count = round(_PROMPT_REPAIR_RATIO * min_count) + _JOINS_PER_BUCKET
         ahead = {
             each: report for each, report in differing.items() if report.joins_digest >> _HASH_BIT_COUNT > min_count
         }
-        is_due = bool(ahead) and clock.is_due(self._repaired_at + pause_s)
-        if is_due := is_due or (bool(differing) and clock.is_due(self._repair_at, clock.period_s)):
+        if (ahead and clock.is_due(self._repaired_at + pause_s)) or clock.is_due(self._repair_at, clock.period_s):
             count = self._choose_bucket_count()
             candidates = ahead or differing
             sources = [each for each, report in candidates.items() if not report.profile.is_full] or list(candidates)
@@ -219,7 +221,6 @@ class JoinGossip:
                 sources = [each for each in sources if not each.connection.has_budget] or sources
             request, self._repaired_at = JoinsRequest(self._fold_digests(count).tobytes()), clock.now
             self._repair = context.calls.start_call(context.rng.choice(sources).contact, request)
-        if is_due or (reports and not differing):
             self._repair_at = clock.now + _REPAIR_ROUNDS * clock.period_s
 
     def _merge_reply(self, call: Call[CallBody]) -> None:
