@@ -142,11 +142,16 @@ def test_a_heavier_step_that_is_saved_offline_does_not_take_the_share_of_a_later
     assert 0.5 < get_value(swarm, "owner") <= 1
 
 
-@expect_failure("W321: only the stopped owner knew of the announcement")
-def test_an_announcement_outlasts_a_failover_while_its_trainer_is_paused():
+@pytest.mark.parametrize(
+    "delay_rounds", [1.05, pytest.param(0.05, marks=expect_failure("W321: no heartbeat has followed the announcement"))]
+)
+def test_an_announcement_outlasts_a_failover_while_its_trainer_is_paused(delay_rounds):
     swarm = start_swarm()
+    tracker = get_node(swarm, "owner").engine._stripes[0].tracker
+    route = tracker.route
+    wait_until(swarm, lambda: tracker.route is not route)
     announce_steps(swarm, "ab")
-    swarm.run_rounds(1)
+    swarm.run_rounds(delay_rounds)
     swarm.devices["b"].pause()
     swarm.devices["owner"].stop()
     swarm.run_rounds(15)

@@ -318,6 +318,8 @@ class Ownership:
     def _take_role(self, situation: Situation) -> None:
         context, clock = self._context, self._context.clock
         self._failover_at = clock.now
+        if (last := self._tracker.find_last_route()) and last.next_hop_id != context.state.peer_id:
+            self._trainers.reserve_lost_weight(last.heartbeat.training_weight, last.sent_at, self._replica.progress)
         if not (owned_ids := self.owned_ids):
             # A crash can set the swarm round back.
             known_rank = max(self._replica.accounts.by_id, default=0) >> _RANDOM_ID_BIT_COUNT
@@ -370,6 +372,7 @@ class Ownership:
         heartbeat = Heartbeat(
             account_id, head.height, swarm_time, context.contact, epochs, head.checksum, tags, silent_owners
         )
+        heartbeat = replace(heartbeat, training_weight=self._trainers.compute_pending_weight(self._replica.progress))
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
             self._replica.recency.record_own_heartbeat(is_alone=situation.is_alone)

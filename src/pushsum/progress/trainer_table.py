@@ -6,6 +6,8 @@
 | is silent, with a step that is announced or saved | blocks with a step whose base it may share, for K rounds |
 | has withdrawn, or is silent otherwise | no block |
 
+After a failover, one silent row stands for all trainers of the previous owner. Others in the table count towards it.
+
 Each trainer is a packed row. An offer replaces one, and a block or a total reads all of them as one array.
 """
 
@@ -52,6 +54,8 @@ _ROW = struct.Struct("<" + "".join(_FIELD_FORMATS.values()))
 _ROW_DTYPE = np.dtype([(name, f"<{code}") for name, code in _FIELD_FORMATS.items()])
 # Above every step count. It stands for an absent `max_base_step_count` or base.
 _UNLIMITED = 2**63 - 1
+# The peer id of the row for the trainers of a previous owner.
+_LOST_ID = 2**64 - 1
 _NO_BASE = StepBase(_UNLIMITED, 0.0)
 # A row of `TrainerList.data`. `remaining_s` is the time until the trainer counts as silent.
 _TRANSFER_DTYPE = np.dtype(
@@ -143,17 +147,36 @@ class TrainerTable:
         authors, block_weight = rows[is_author], to_float(header.weight_units)
         base_step_count = int(authors["base_step_count"].min(initial=base_step_count))
         others = rows[~is_author & (base_step_count <= rows["max_base_step_count"])]
+        lost_weight, others = _split_lost_weight(others)
         cohort = _measure_first_steps(authors, progress.step_count)
         weights = _compute_weights(others)
         first_weights = np.minimum(others["next_weight"] * cohort.first_step_growth, cohort.max_first_step_weight)
         weight = block_weight + float(np.maximum(weights, first_weights * others["is_first"]).sum())
         raised_weight, shared_weight = _weigh_later_steps(authors, block_weight)
         peak_weight = find_peak_weight(progress.cohorts, base_step_count)
-        min_divisor = max(peak_weight * _measure_excess(authors, peak_weight), weight + shared_weight)
+        min_divisor = max(peak_weight * _measure_excess(authors, peak_weight), weight + shared_weight, lost_weight)
         newest_base = self._find_newest_base(authors, header.manifest, progress.step_count)
-        cohort = replace(cohort, step_count=newest_base, weight=min(weight + raised_weight, MAX_COHORT_WEIGHT))
+        cohort_weight = min(max(weight + raised_weight, lost_weight), MAX_COHORT_WEIGHT)
+        cohort = replace(cohort, step_count=newest_base, weight=cohort_weight)
         peer_ids = {*author_ids.tolist(), *others["peer_id"].tolist()}
         return Participants(cohort, weight, min(min_divisor, MAX_COHORT_WEIGHT), peer_ids)
+
+    def compute_pending_weight(self, progress: Progress) -> float:
+        """Return `Heartbeat.training_weight`: that of the steps on their way which may have the base `progress`."""
+        rows = self._remove_stale_trainers()
+        rows = rows[rows["max_base_step_count"] >= progress.step_count]
+        lost_weight, rows = _split_lost_weight(rows[self._find_pending(rows, progress)])
+        return min(max(float(_compute_weights(rows).sum()), lost_weight), MAX_JOINED_WEIGHT)
+
+    def reserve_lost_weight(self, weight: float, sent_at: float, progress: Progress) -> None:
+        """Count at least `weight` for the bases up to `progress`. A heartbeat of the time `sent_at` had it."""
+        if weight:
+            rows = np.zeros(1, _ROW_DTYPE)
+            rows["peer_id"] = rows["author_id"] = _LOST_ID
+            rows["received_at"] = rows["silent_at"] = sent_at
+            rows["max_base_step_count"], rows["base_step_count"] = progress.step_count, _UNLIMITED
+            rows["next_weight"], rows["is_explicit"] = min(weight, MAX_JOINED_WEIGHT), True
+            self._write_rows(rows)
 
     def encode_pending(self, progress: Progress) -> bytes:
         """Return the trainers that the next owner must count even if they cannot reach it."""
@@ -238,6 +261,11 @@ def _get_label_rows(manifest: Manifest) -> bytes:
 def _compute_weights(rows: Array) -> Array:
     weights: Array = np.maximum(rows["step_weight"], rows["next_weight"])
     return weights
+
+
+def _split_lost_weight(rows: Array) -> tuple[float, Array]:
+    is_lost = rows["peer_id"] == _LOST_ID
+    return (float(rows["next_weight"][is_lost].sum()), rows[~is_lost]) if is_lost.any() else (0.0, rows)
 
 
 def _compute_excess_weight(step_weight: float, base: StepBase, previous: bytes | None, progress: Progress) -> float:

@@ -65,6 +65,10 @@ class OwnerTracker:
             return False
         return route.next_hop_id == self._context.state.peer_id or not self.is_void(route.heartbeat)
 
+    def find_last_route(self) -> OwnerRoute | None:
+        """Return that of the newest heartbeat, whether or not its owner is alive."""
+        return max(self._routes.values(), key=lambda each: each.sent_at, default=None)
+
     def list_silent_owners(self) -> tuple[SilentOwner, ...]:
         """Return `Heartbeat.silent_owners`: the void heartbeats that have not expired."""
         cutoff = self._context.clock.now - self._timeout_s

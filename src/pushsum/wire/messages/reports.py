@@ -4,6 +4,7 @@ from dataclasses import dataclass
 from typing import Annotated
 
 from pushsum.accounts.layout import MAX_STRIPE_COUNT
+from pushsum.accounts.cohorts import CohortWeight
 from pushsum.accounts.sums import Height, Identifier
 from pushsum.accounts.version import Version
 from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime
@@ -41,6 +42,8 @@ class Heartbeat:
     deputy_tags: Annotated[tuple[Annotated[int, Range(0, 0xFFFF)], ...], MaxLength(MAX_DEPUTY_COUNT)] = ()
     # The earlier owners that a deputy has found silent, until their heartbeats have expired.
     silent_owners: Annotated[tuple[SilentOwner, ...], MaxLength(MAX_SILENT_OWNER_COUNT)] = ()
+    # That of the announced and the offered steps. A peer that replaces the owner reserves it, since it lacks the table.
+    training_weight: CohortWeight = 0.0
 
     @property
     def version(self) -> tuple[int, float]:
