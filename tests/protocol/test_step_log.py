@@ -8,7 +8,7 @@ from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.peer.waits import check_update_retained
 from pushsum.replication.replica import Replica
-from tests.protocol.faults import expect_failure, for_each_mixing, ignore_step_offers, is_published, set_owner
+from tests.protocol.faults import for_each_mixing, ignore_step_offers, is_published, set_owner
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, list_owners, restart_peer, wait_until
 
 STALENESS_LIMIT_ROUNDS, STRIPE_SIZE = 8, 80
@@ -252,25 +252,26 @@ def test_a_lower_weight_limit_drops_only_the_steps_above_it(step_weights):
         assert (read_coefficients(swarm)[:, value_index] > 0.1).tolist() == [step_weight <= 10] * 2
 
 
-def lower_limit_between_stripes(monkeypatch):
-    swarm = create_trained_swarm()
+def lower_limit_between_stripes(monkeypatch, **settings):
+    swarm = create_trained_swarm(**settings)
     receipt = publish_in_first_stripe(swarm, monkeypatch, step_weight=100)
     lower_weight_limit(swarm, 10)
     swarm.run_rounds(6)
     return swarm, receipt
 
 
-def test_a_lower_weight_limit_that_cuts_an_uploaded_step_short_shows_in_its_receipt_and_its_wait(monkeypatch):
+def test_a_lower_weight_limit_that_reduces_an_uploaded_step_shows_in_its_receipt(monkeypatch):
     swarm, receipt = lower_limit_between_stripes(monkeypatch)
     assert not swarm.devices["phone"].get_receipt(receipt.update_id).is_scale_exact
-    with pytest.raises(StaleUpdateError, match="max_weight"):
-        check_update_retained(swarm.devices["phone"].node.core, receipt)
+    check_update_retained(swarm.devices["phone"].node.core, receipt)
+    assert is_published(swarm.devices["phone"], receipt)
 
 
-@expect_failure("L305: the certificate no longer allows an upload of that weight")
-def test_an_uploaded_step_above_a_lower_weight_limit_is_in_every_stripe(monkeypatch):
-    swarm, _ = lower_limit_between_stripes(monkeypatch)
+@for_each_mixing
+def test_an_uploaded_step_above_a_lower_weight_limit_is_in_every_stripe(monkeypatch, mixing):
+    swarm, _ = lower_limit_between_stripes(monkeypatch, mixing=mixing)
     assert read_coefficients(swarm)[:, 0].min() > 0.1
+    assert read_coefficients(swarm)[:, 0].max() < 1.01
 
 
 @pytest.mark.parametrize("has_other_first_stripe", [False, True])
