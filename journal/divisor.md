@@ -44,7 +44,7 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 
 ## Limits
 
-- **A failover loses the table.** Connected trainers announce themselves to the new owner at its first heartbeat. One that cannot reach it until its first block is not counted there. Only the stopped owner knew of it.
+- **A failover loses the table.** Connected trainers announce themselves to the new owner at its first heartbeat. One that cannot reach it is counted only through the total in the stopped owner's last heartbeat ([W321](bugs/W321-trainers-leave-the-divisor.md)).
   Replicating every announcement would send each phone 20,000 of them a round.
 - **An announcement is not acknowledged.** The fault search showed that a forwarder's suspend lost it, so it now goes to a random peer if its next hop is gone. One that is in transit at a stop waits for its repetition.
 - **A step can be saved with a weight above its announcement while the first block from its base is on its way,** or in the 2 rounds before its peer notices that it is cut off. It is immutable, and shares one divisor with its block. The owner raises that divisor until the steps from each base count only what was

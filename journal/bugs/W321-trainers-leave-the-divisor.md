@@ -11,8 +11,21 @@
 
 **Fix.** The rule was replaced: see [the divisor of steps](../divisor.md), which also has the options that lost, the limits and the costs.
 
-**Still open.** An announcement that no live owner has, and a heavier step whose author cannot know of the first block yet. That entry's limits say why; each has a test that is expected to fail.
-Neither is impossible to fix, only costly. The first block after a failover could be divided by the weight of all trainers in the map of joins, which would cover all but first and heavier steps,
-and waste that round whenever most phones sleep. A step could always count with at most its announced weight. Neither was tried on real processes.
+**Two later fixes.**
 
-**Test.** `tests/protocol/test_announcements.py` and `tests/model/test_step_model.py`.
+| Gap | Fix | Cost |
+|---|---|---|
+| A failover lost the table, and so every trainer that could not reach the new owner. | Each heartbeat has the weight of the pending steps. The peer that takes over divides the steps of all bases up to its own by at least that, for K rounds. | 9 bytes a heartbeat. Trainers that withdraw between the last heartbeat and the failover shorten the steps of one base. |
+| A heavier step whose author could not know of the first block took its share from other bases in its block. | The owner raises the divisor until each base of the block fits what was reserved for it, to within 0.1% of the cohort. | Such a step shortens its block further, and by its whole excess if it is the only one from its base. |
+
+| Rejected | Why |
+|---|---|
+| The first block after a failover is divided by all trainers in the map of joins | It wastes that round whenever most phones sleep. |
+| Deputies get the table | It is 660 kB a round for each stripe and deputy at 20,000 trainers. |
+| The new owner adds the heartbeat's weight to its own table | Nearly all trainers are in both, so it halves the round after each failover. |
+| A step always counts with at most its announced weight | A job's rounds would never have their real counts. |
+
+**Still open.** An announcement is missed if it is lost on its way, or if the owner stops before its next heartbeat, and the trainer does not reach an owner again before the first block from its base.
+Trainers that begin during a failover also take the place of unreachable ones in the heartbeat's weight. A heartbeat for each announcement would close the second case, and send 20,000 a round to every phone.
+
+**Test.** `tests/protocol/test_announcements.py`, where a stop before the next heartbeat is expected to fail, and `tests/model/test_step_model.py`.

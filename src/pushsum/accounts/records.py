@@ -193,6 +193,15 @@ class StepDropped:
 
 
 @dataclass(frozen=True, slots=True)
+class StepReduced:
+    """The stripe halves the weight of the step `update_index` until the device's renewed limit allows it."""
+
+    stripe_index: int
+    update_index: int
+    max_weight_units: int
+
+
+@dataclass(frozen=True, slots=True)
 class StepsUploaded:
     """An upload of any stripe has the steps with the labels of `entry_id`, which can no longer become stale."""
 
@@ -318,6 +327,7 @@ ReplicaRecord = (
     | ForkPointsKept
     | RivalInstalled
     | ForkPointsInherited
+    | StepReduced
 )
 
 
@@ -406,6 +416,7 @@ def _apply_step_record(
     | StepsUploaded
     | SparseUploadSent
     | StepDropped
+    | StepReduced
     | StepLent
     | StepBlockApplied
     | StepBlockReplicated
@@ -422,6 +433,8 @@ def _apply_step_record(
             state.step_logs[index] = log.mark_uploaded(entry_id.author_id, entry_id.start, entry_id.stop)
         case StepDropped(_, update_index):
             state.step_logs[index] = step_remainder.finish_sparse_uploads(log.drop_step(update_index, state.peer_id))
+        case StepReduced(_, update_index, max_weight_units):
+            state.step_logs[index] = log.reduce_step(update_index, max_weight_units, stripe.bounds)
         case StepLent():
             state.step_logs[index] = log.lend_oldest()
         case StepBlockReplicated():

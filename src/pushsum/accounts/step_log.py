@@ -1,6 +1,7 @@
 """The training steps that an author keeps for one stripe, until its replica has them.
 
-A saved step never changes. It can become stale only until its first upload in any stripe, so a stale step is in no sum.
+A saved step never changes, unless a renewed certificate forbids its weight after its first upload in any stripe.
+It can become stale only until that upload, so a stale step is in no sum.
 An upload starts at the stop that the replica has, so a dropped step leaves no gap, and an author's labels in a branch
 are one range. Only a step that is lent to a batch of slow trainers can be published after later ones.
 In pairs, a block can have only a part of an entry. The entry then stays, and its rest precedes all later steps.
@@ -14,8 +15,8 @@ from pushsum.accounts.author_log import IndexRange, Label, unite_ranges
 from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part, find_author_parts
-from pushsum.accounts.sums import Heights, create_zero_mass
-from pushsum.base.arrays import Array
+from pushsum.accounts.sums import Heights, create_zero_mass, decode_mass, encode_mass
+from pushsum.base.arrays import Array, Bounds
 from pushsum.compression.projection import Projection
 
 # Each takes memory and disk space until all stripes have published it.
@@ -232,6 +233,18 @@ class StepLog:
         if not entry.upload_stop and entry.author_id == peer_id:
             return log
         return replace(log, uncertain_indexes=(*log.uncertain_indexes, update_index)[-_MAX_OUTCOME_COUNT:])
+
+    def reduce_step(self, update_index: int, max_weight_units: int, bounds: Bounds) -> "StepLog":
+        """A power of two keeps the mass on a grid. The factor becomes unknown, since an earlier upload may count."""
+        if (entry := self.find_entry(update_index)) is None:
+            return self
+        halving_count = ((entry.weight_units - 1) // max_weight_units).bit_length()
+        scale = 2.0**-halving_count
+        grid_steps, peaks, rms = (tuple(scale * x for x in each) for each in (entry.grid_steps, entry.peaks, entry.rms))
+        data = encode_mass(decode_mass(entry.data, bounds) * scale, bounds)
+        reduced = replace(entry, weight_units=entry.weight_units >> halving_count, data=data, factor=None)
+        reduced = replace(reduced, grid_steps=grid_steps, peaks=peaks, rms=rms)
+        return replace(self, entries=tuple(reduced if each is entry else each for each in self.entries))
 
     def mark_replicated(self) -> "StepLog":
         return replace(self, unreplicated={}, unreplicated_indexes=None)

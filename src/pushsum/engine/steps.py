@@ -6,6 +6,7 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.accounts.joins import MAX_JOIN_VERSION
+from pushsum.accounts.records import StepReduced
 from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.accounts.step_remainder import can_move_remainder, is_remainder_overdue
 from pushsum.base.arrays import Array, Float64Array
@@ -19,7 +20,7 @@ from pushsum.errors import StepQueueFullError
 from pushsum.progress.activity import Activity, is_untrained, limit_step_weight
 from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
 from pushsum.progress.step_compression import fits_levels
-from pushsum.progress.step_staleness import drop_step
+from pushsum.progress.step_staleness import drop_step, is_committed
 from pushsum.roster.context import Context
 from pushsum.roster.join_gossip import JoinGossip
 from pushsum.tensors.arithmetic import compute_rms
@@ -79,11 +80,18 @@ class Steps:
         return sum(size for size, each in zip(sizes, is_discarded, strict=True) if not each) / max(1, sum(sizes))
 
     def apply_limits(self, limits: DeviceLimits) -> None:
-        """Drop the steps that exceed `limits`, and lower the recorded step weight. A renewal can have changed those."""
+        """Drop the steps that exceed `limits`, and lower the recorded step weight. A renewal can have changed those.
+
+        A step that another stripe may have published goes on with a lower weight.
+        """
         state = self._context.state
         for index in range(len(self._stripes)):
             for entry in state.step_logs[index].entries:
-                if limits.find_violation(entry.weight_units):
+                if limits.max_weight is None or not limits.find_violation(entry.weight_units):
+                    continue
+                if is_committed(state, entry):
+                    self._context.save_record(StepReduced(index, entry.update_indexes[0], to_units(limits.max_weight)))
+                else:
                     drop_step(self._context, entry, range(len(self._stripes)))
         if (join := state.joins.get(state.join_id)) and limits.max_weight and join.step_weight > limits.max_weight:
             self._record_step_weight(limits.max_weight)

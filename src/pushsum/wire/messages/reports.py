@@ -3,8 +3,8 @@
 from dataclasses import dataclass
 from typing import Annotated
 
-from pushsum.accounts.layout import MAX_STRIPE_COUNT
 from pushsum.accounts.cohorts import CohortWeight
+from pushsum.accounts.layout import MAX_STRIPE_COUNT
 from pushsum.accounts.sums import Height, Identifier
 from pushsum.accounts.version import Version
 from pushsum.base.constraints import MaxLength, Range, StripeIndex, SwarmTime
