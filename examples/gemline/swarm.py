@@ -1,6 +1,7 @@
 """Trains on real peer processes under churn, and records the updates and the peers' estimates."""
 
 import contextlib
+import faulthandler
 import itertools
 import math
 import multiprocessing
@@ -89,6 +90,7 @@ class Phone(threading.Thread):
 
 def run_worker(task, settings, commands, results):
     """Host phones as threads, and score their models on request."""
+    faulthandler.enable()
     # After a fork, this replaces PyTorch's thread pool. Phones that start together would race to do so, and crash.
     torch.set_num_threads(1)
     phones, stopped_phones, samples, tensors_by_digest = {}, [], [], {}

@@ -15,7 +15,22 @@
 | 1533e1e7, with those fixes, on 27 cores of another such machine | 2 | 1.041 / 1.047 | 1.03 | 5.7, 3.7 | Not measured |
 
 **The loss.** The median of each new run is worse than both old ones. For seed 2 it is 2% worse, and 5% in the run with the most contention. The cause is not traced.
-The [divisor's costs](../divisor.md#cost) under churn would explain a part, and the former rule's overshoot may have helped the old runs. A tester also measured that a job's first round starts 0.3 to 0.65 rounds later than with 0.5.
+The [divisor's costs](../divisor.md#cost) under churn would explain a part, and the former rule's overshoot may have helped the old runs.
+
+**A paired comparison finds no loss.** The example draws its batches without a seed, and its faults hit trainers whose weights span 50 times, so two runs of one commit differ.
+In the simulator, 16 real trainers trained the demo's model on the same text for 30 rounds, two of them 10 times slower. Both commits had the same batches, faults and times. Each cell has three seeds.
+
+| Load | Perplexity with 0.5 | Since | The model's move a round with 0.5 | Since |
+|---|---|---|---|---|
+| No faults; 200k parameters, compressed | 217.5, 217.1, 218.3 | 217.5, 217.2, 218.4 | 0.91, 0.91, 0.92 | 0.91, 0.91, 0.92 |
+| Three kills; 100k parameters; intervals of 0.5 rounds | 122.3, 123.1, 122.2 | 122.4, 123.3, 122.1 | 0.87, 0.83, 0.88 | 0.87, 0.83, 0.88 |
+| The same with intervals of 0.95 rounds | 125.0, 124.9, 125.3 | 125.1, 125.9, 125.2 | 0.83, 0.81, 0.85 | 0.82, 0.79, 0.85 |
+
+So neither the divisor nor the rounding of blocks costs this model more than 0.8%, and 0.15% on average. That does not rule out a cause which needs the large model or a busy machine.
+
+**A job's first round** started 0.3 to 0.65 rounds later than with 0.5 in a tester's runs. That did not repeat.
+With a host and four phones as processes, and rounds of 1 s, resumed jobs began after 0.34 to 0.67 s with 0.5, and after 0.27 to 0.40 s since. A new peer's took 0.43 and 0.71 s, in one run each.
+In the simulator, a restarted peer was current after 0.03 to 0.04 rounds with both if any member had kept running, also after 45 rounds of absence. If none had, it took 0.29 to 0.42 rounds with 0.5, and 0.30 to 0.33 since.
 
 **The crash.** One run of each commit ended with "a training process exited with code -11", a segmentation fault. No stack was recorded, so it may be in PyTorch, the example or the trainer. Rerun with `PYTHONFAULTHANDLER=1`.
 

@@ -22,3 +22,6 @@ Its weights were those of a fleet, in which a returning phone has 0.5% of the ev
 **Cost.** A returning phone waits up to 6 rounds for its old step, and is in the divisor meanwhile. There is up to one more block in 6 rounds.
 
 **What remains.** With fewer late steps than a batch, up to one block in 6 is still shortened. So is a block with the late step of a slow or a stopping phone, or one that needs it to fill its batch, and any in pairs.
+
+**A further attempt.** The author halved the weight of its late step until the present divisor sufficed, and gave it the newest base, with the record of [L305](L305-limit-between-stripes.md).
+In the test, 12 rounds of the others then moved the model by 12.0, instead of 10.1 and 11.0. But it changed saved steps in plain use, the late steps counted 43% less, and none of their receipts was exact. It was not kept.

@@ -25,7 +25,7 @@ A leaver's last round has [all rows](H520-sparse-leave-exceeds-reserve.md) for a
 **Open.** These still lose a remainder. No fix was tried for the last two.
 
 - An uninstall during a run. A second disk would show one phone's typing, and shares on two disks would cost more than the rows that `sparse` omits.
-  One between runs would lose nothing if [`suspend` published the remainder](W284-late-rows-overshoot.md), which was not tried.
+  One between runs would lose nothing if [`suspend` published the remainder](W284-late-rows-overshoot.md), which then times out without a full batch.
 - 64 blocks without a step of its author. Keeping it lets [rows overshoot](W284-late-rows-overshoot.md).
 - A copy of the directory, since both copies would send it, and it has no label. `test_a_moved_directory_keeps_its_remainder` is an expected failure.
 - A whole branch that adds a lent step together with a later one, or whose merged branches disagree on the author's last block.

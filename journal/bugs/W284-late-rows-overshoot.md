@@ -56,8 +56,16 @@ No rule can have all three of these: each row counts once, no row overshoots, an
 and makes the same correction, so together they are twice the optimum. Either one is discarded, or the first phone sends all its rows before it sleeps.
 A large fleet has a job that ends in every round, and a batch shares its rows, so every block would then have all rows. That is `step_rows=all`, the default.
 
-**Left to try.** That argument shows a cost, and not that no fix exists. `suspend` could publish the remainder as `leave` does, in a [block of all rows](H520-sparse-leave-exceeds-reserve.md).
-A small fleet would keep its sparse blocks between the ends of jobs. A large one could collect the ending jobs separately, which would keep the other uploads sparse, though not the downloads.
+**Short jobs: a second failed attempt.** `suspend` published the remainder as `leave` does, in a [block of all rows](H520-sparse-leave-exceeds-reserve.md).
+In the simulator, six phones took turns in 24 jobs of two steps. The table has the largest value over the optimum.
+
+| Jobs | `sparse` | With that `suspend` | `all` |
+|---|---|---|---|
+| One at a time | 4.17 | 2.06 | 1.09 |
+| Three at a time, with `hold` and batches of 3 | 2.58 | 1.21 | |
+
+A lone job's rows still overshoot, probably because its two steps make the same correction. In the second row the phones suspended one after another, and all 24 suspends timed out for lack of a full batch, where none had before.
+In a large fleet a job ends in every round, so every block would have all rows. The change was not kept.
 
 **Tests.** `test_rare_rows_that_all_trainers_start_to_push_do_not_overshoot`, `test_rows_that_all_trainers_start_to_change_are_in_every_later_block`,
 `test_the_remainder_of_a_trainer_that_has_stopped_is_dropped`.
