@@ -34,6 +34,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Catching up](catching-up.md) | What does a phone download, write and hold? |
 | | [Failover time](failover-time.md) | How soon is a dead or slow owner replaced? |
 | | [Fleet scale](fleet-scale.md) | What grows with the number of peers? |
+| | [The owner's load](owner-load.md) | What do the offers of 20,000 trainers cost an owner? |
 | | [Mass start](mass-start.md) | What breaks when thousands of peers start at once? |
 | | [Pairs on slow links](pairs-on-slow-links.md) | How does a step count whole in pairs, and why is there no fallback? |
 | | [Rounded blocks](rounded-blocks.md) | What does rounding a block save, and who keeps the remainder? |

@@ -128,6 +128,11 @@ def test_a_forwarder_sends_large_offers_only_in_lists_that_its_neighbor_accepts(
     assert transfer_offers([large] * 5 + [oversized, large]) == [large] * 6
 
 
+def test_an_offer_whose_step_count_overflows_does_not_stop_its_author():
+    overflowing = replace(MINIMAL, announcement=Announcement(base=StepBase(2**64, 1.0)))
+    assert transfer_offers([(overflowing, 0), (MINIMAL, 0)]) == [(MINIMAL, 0)]
+
+
 def test_a_step_offer_takes_under_50_bytes():
     rng, offers = random.Random(0), []
     for _ in range(MAX_OFFER_COUNT):

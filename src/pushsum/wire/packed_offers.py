@@ -36,13 +36,18 @@ _check_offer, _check_announcement = compile_check(EntryOffer), compile_check(Ann
 
 
 def encode_offers(offers: Iterable[RoutedOffer]) -> Iterator[OfferList]:
-    """Yield lists that have `offers` in their order. An offer that is too large for any list is omitted."""
+    """Yield lists that have `offers` in their order. An offer that no receiver would accept is omitted."""
     groups: list[OfferGroup] = []
     rows: list[bytes] = []
     indexes: dict[object, int] = {}
     size_bytes = 0
     for offer, hop_count in offers:
-        if len(row := _encode_row(offer, hop_count)) > _MAX_ROWS_SIZE_BYTES // 2:
+        try:
+            row = _encode_row(offer, hop_count)
+        except struct.error:
+            # The step count of a branch is a sum of counts from other peers, and may exceed 64 bits.
+            continue
+        if len(row) > _MAX_ROWS_SIZE_BYTES // 2:
             continue
         if len(rows) == MAX_OFFER_COUNT or size_bytes + len(row) > _MAX_ROWS_SIZE_BYTES:
             yield _build_list(groups, rows)
