@@ -66,6 +66,20 @@ def submit_noise(swarm, names, size, **options):
         swarm.submit_update(name, {"w": np.random.default_rng(index).normal(size=size)}, **options)
 
 
+def classify_as_slow(monkeypatch, swarm, names):
+    paces = [get_node(swarm, name).engine._pace for name in names]
+    monkeypatch.setattr(Pace, "is_slow", property(lambda pace: pace in paces))
+
+
+def train_rounds(swarm, names, round_count):
+    """Let each of `names` save a step whenever its last one is published, at most once a round."""
+    for _ in range(round_count):
+        for name in names:
+            if not swarm.devices[name].state.pending_steps:
+                submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(1)
+
+
 def count_published(swarm, names, update_index=1):
     return sum(get_node(swarm, name).engine.is_update_published(update_index) for name in names)
 
@@ -196,8 +210,7 @@ def test_a_member_refuses_a_collection_that_is_older_than_its_last_one(collectio
 def test_recent_fast_authors_aggregate_the_batches_of_slow_ones(monkeypatch, collections):
     swarm, names = create_fleet(32)
     fast, slow = names[:11], names[11:]
-    slow_paces = [get_node(swarm, name).engine._pace for name in slow]
-    monkeypatch.setattr(Pace, "is_slow", property(lambda pace: pace in slow_paces))
+    classify_as_slow(monkeypatch, swarm, slow)
     for group in (fast, slow):
         collections.clear()
         for name in group:
@@ -228,3 +241,46 @@ def test_a_few_left_over_steps_wait_for_the_authors_of_the_last_block():
         submit_ones(swarm, name, as_step=True)
     assert swarm.run_rounds(0.25, lambda: count_published(swarm, most, 2) == len(most) and are_published(swarm, few))
     assert sum_counter(swarm, "step_blocks_settled") == 2
+
+
+def test_slow_steps_add_a_block_only_to_every_third_round(monkeypatch, collections):
+    swarm, names = create_fleet(13)
+    classify_as_slow(monkeypatch, swarm, names[:6])
+    train_rounds(swarm, names, 2)
+    collections.clear()
+    train_rounds(swarm, names, 9)
+    assert Counter(each.is_slow for each in collections) == {False: 9, True: 3}
+
+
+def test_a_round_of_steps_starts_once_all_trainers_are_back(collections):
+    swarm, names = create_fleet(9)
+    train_rounds(swarm, names, 1)
+    swarm.run_rounds(0.5)
+    for name in names:
+        submit_ones(swarm, name, as_step=True)
+    assert swarm.run_rounds(0.08, lambda: count_published(swarm, names, 2) == len(names))
+
+
+def test_the_slowest_author_holds_only_one_batch_of_slow_ones(monkeypatch):
+    swarm, names = create_fleet(26)
+    slowest, slow = names[0], names[1:20]
+    classify_as_slow(monkeypatch, swarm, [slowest, *slow])
+    train_rounds(swarm, names[20:], 1)
+    record_messages(swarm, lambda sender, _, phase: sender == slowest and phase == "upload")
+    train_rounds(swarm, [slowest, *slow], 5)
+    assert are_published(swarm, slow)
+    train_rounds(swarm, [slowest, *slow], 5)
+    assert count_published(swarm, slow, 3) >= len(slow) - 4
+
+
+def test_slow_collections_that_do_not_end_leave_room_for_fast_ones(monkeypatch):
+    monkeypatch.setattr("pushsum.aggregation.collector._MAX_DRAFT_COUNT", 2)
+    swarm, names = create_fleet(7)
+    classify_as_slow(monkeypatch, swarm, names[:2])
+    record_messages(swarm, lambda sender, _, phase: sender in names[:2] and phase == "upload")
+    for name in names[:2]:
+        submit_ones(swarm, name)
+        swarm.run_rounds(2)
+    for name in names[2:]:
+        submit_ones(swarm, name)
+    assert swarm.run_rounds(1.5, lambda: are_published(swarm, names[2:]))

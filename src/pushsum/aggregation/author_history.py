@@ -14,6 +14,8 @@ from pushsum.wire.messages.trees import BatchPlan
 _MAX_LATE_AUTHOR_COUNT, _MAX_CAPABLE_AUTHOR_COUNT = 65_536, 1024
 # For a member that its batch has dropped, and for each member of a lost batch. At the third, it counts as slow.
 _DROPPED_PENALTY, _LOST_PENALTY, _SLOW_PENALTY = 2, 1, 3
+# From this, it has been late even among slow authors.
+_SLOWEST_PENALTY = 8
 # A late peer adds no sums for this long, and a capable one may add those of others for this long after its offer.
 _EXCLUSION_ROUNDS, _CAPABLE_ROUNDS = 16, 12
 # The peers of the last offers are often starved or far away, so they add no sums either.
@@ -30,10 +32,14 @@ class AuthorHistory:
         self._capable = BoundedDict[int, tuple[Contact, float]](_MAX_CAPABLE_AUTHOR_COUNT)
 
     def classify_offer(self, offer: EntryOffer) -> EntryOffer:
-        """Return `offer`, which is slow if its author has been late repeatedly. A slow collection drops nobody."""
+        """Return `offer`, which is slow if its author has been late repeatedly."""
         if self._penalties.get(offer.author.peer_id, 0) < _SLOW_PENALTY:
             return offer
         return replace(offer, is_slow=True, capability=min(offer.capability, Capability.SLOW))
+
+    def is_slowest(self, offer: EntryOffer) -> bool:
+        """Return whether the author of `offer` needs a collection that drops nobody."""
+        return self._penalties.get(offer.author.peer_id, 0) >= _SLOWEST_PENALTY
 
     def record_capable(self, offers: Sequence[EntryOffer]) -> None:
         """`offers` are in the order of their arrival."""
@@ -85,7 +91,7 @@ class AuthorHistory:
                 self._excluded_until.put(peer.peer_id, self._clock.now + _EXCLUSION_ROUNDS * self._clock.period_s)
             for peer in absent * may_be_late:
                 penalty = self._penalties.get(peer.peer_id, 0) + (_LOST_PENALTY if is_lost else _DROPPED_PENALTY)
-                self._penalties.put(peer.peer_id, penalty)
+                self._penalties.put(peer.peer_id, _SLOWEST_PENALTY if missing[peer.peer_id].is_slow else penalty)
         return lost
 
     def _is_excluded(self, peer: Contact) -> bool:

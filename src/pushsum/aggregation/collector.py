@@ -39,10 +39,12 @@ _ROTATION_ROUNDS = 8
 # Values of `Collection.straggler_timeout_s`, in base timeouts. A dropped member costs a block, and may then lack a full
 # batch. So it gets more than a silent one takes to fail, and most if its batch is not full even now.
 _STRAGGLER_TIMEOUTS, _SMALL_BATCH_TIMEOUTS = 1.25, 2.5
+# That among slow authors, of which some are far slower than the others.
+_SLOW_TIMEOUTS = 3.75
 # A batch that keeps its members costs no block. It is retried within the second number, but at most this often.
 _KEPT_BATCH_TIMEOUTS, _RETRY_TIMEOUTS, _MAX_RETRY_COUNT = 0.6, 1.8, 4
 # Added if an author needs a tunnel, which follows a failed punch.
-_ROUTE_TIMEOUTS = 0.375
+_ROUTE_TIMEOUTS = 1 / 8
 # An author that has not been invited repeats its offer sooner than this.
 _OFFER_ROUNDS = 2.5
 # A block of a few updates costs as much as one of all. So from this many members, collections of one kind with less
@@ -210,19 +212,18 @@ class Collector:
 
     def _compute_closing_time(self, first_at: float) -> float:
         """Return until when later offers may join a round that starts now."""
-        period_s = self._context.clock.period_s
-        return -math.inf if first_at < self._started_at + period_s else first_at + period_s
+        return first_at + self._context.clock.period_s
 
     def _have_offers_ended(self, deadline: float) -> bool:
-        clock, joined_count = self._context.clock, self._context.state.join_totals.member_count
+        clock = self._context.clock
         offered_count = len(self._pending) + sum(len(each.author_ids) for each in self._drafts if each.is_open)
-        if self._tasks.epochs is None and offered_count >= max(joined_count, 2 * self._batch_size):
-            return True
-        return clock.is_due(min(self._offered_at + self._quiet_rounds * clock.period_s, deadline))
+        quiet_s = self._compute_quiet_rounds(offered_count) * clock.period_s
+        return clock.is_due(min(self._offered_at + quiet_s, deadline))
 
-    @property
-    def _quiet_rounds(self) -> float:
-        return _QUIET_ROUNDS
+    def _compute_quiet_rounds(self, offered_count: int) -> float:
+        """Return the pause after which no further offer is expected, if `offered_count` authors have offered."""
+        is_complete = offered_count >= max(self._context.state.join_totals.member_count, 2 * self._batch_size)
+        return 0.0 if is_complete and self._tasks.epochs is None else _QUIET_ROUNDS
 
     def _has_burst_passed(self) -> bool:
         clock, count = self._context.clock, len(self._pending)
@@ -278,7 +279,8 @@ class Collector:
                 break
             if kind.needs_full_batch and len(group) < self._min_count:
                 continue
-            for part in filter(None, self._split_offers(kind, group, self._min_count)):
+            parts = self._split_offers(kind, group, self._min_count)
+            for part in (each for offers in parts if offers for each in self._separate_slowest(offers)):
                 if not self._try_admit_collection(kind, part):
                     has_postponed = True
                     continue
@@ -292,10 +294,21 @@ class Collector:
             # Otherwise each further offer would start a round.
             self._started_at = self._context.clock.now
 
+    def _separate_slowest(self, offers: list[EntryOffer]) -> list[list[EntryOffer]]:
+        """Return `offers`, or if they may drop late ones, those that slow authors have dropped with a batch apart."""
+        if not self._may_drop_slow(offers) or not any(map(self._history.is_slowest, offers)):
+            return [offers]
+        ordered = sorted(offers, key=self._history.is_slowest, reverse=True)
+        count = max(self._batch_size, sum(map(self._history.is_slowest, offers)))
+        return [ordered[:count], ordered[count:]] if len(offers) - count >= self._batch_size else [offers]
+
+    def _may_drop_slow(self, offers: Sequence[EntryOffer]) -> bool:
+        is_uniform = all(each.is_slow and each.has_update for each in offers)
+        return is_uniform and len(offers) >= 2 * self._batch_size and self._tasks.epochs is None
+
     def _try_admit_collection(self, kind: UploadKind, offers: Sequence[EntryOffer]) -> bool:
         """Return False if `offers` are a few updates that should wait for more, since a similar block is recent."""
-        clock, member_count = self._context.clock, self._context.state.join_totals.member_count
-        is_small = member_count >= _MIN_PACED_MEMBER_COUNT and len(offers) < _SMALL_COLLECTION_FRACTION * member_count
+        clock, is_small = self._context.clock, self._is_small(len(offers))
         is_urgent = any(each.is_stopping for each in offers)
         if kind.lane is not Lane.UPDATE or self._tasks.epochs is not None or not is_small or is_urgent:
             return True
@@ -304,6 +317,10 @@ class Collector:
             return False
         self._paced_until[key] = clock.now + _SMALL_COLLECTION_ROUNDS * clock.period_s
         return True
+
+    def _is_small(self, author_count: int) -> bool:
+        member_count = self._context.state.join_totals.member_count
+        return member_count >= _MIN_PACED_MEMBER_COUNT and author_count < _SMALL_COLLECTION_FRACTION * member_count
 
     def _open_draft(self, kind: UploadKind, offers: Sequence[EntryOffer]) -> BlockDraft:
         context, index = self._context, self._stripe_index
@@ -352,14 +369,19 @@ class Collector:
         may_be_late = timeout_s is not None and clock.now >= finished.started_at + timeout_s
         lost = self._history.record_outcome(finished.offers, finished.batches, result.manifest, may_be_late=may_be_late)
         # A lost step has the next block, and a single batch has had two attempts.
-        is_first_loss = not finished.retry_count and len(finished.batches) > 1 and timeout_s is not None
-        if lost and (finished.collection.keeps_members or (is_first_loss and draft.offer_kind.lane is not Lane.STEP)):
+        is_first_loss = not finished.retry_count and len(finished.batches) > 1 and not draft.is_slow
+        if (
+            lost
+            and self._tasks.epochs is None
+            and (finished.collection.keeps_members or (is_first_loss and draft.offer_kind.lane is not Lane.STEP))
+        ):
             self._start_collection(draft, lost, finished.retry_count + 1)
 
     def _take_block(self, draft: BlockDraft) -> tuple[OpenCollection, Sum]:
         draft.author_ids &= {offer.author.peer_id for each in draft.running for offer in each.offers}
         self._has_new_block = True
-        if not (draft.total.manifest or draft.running):
+        author_count = sum(len(each.offers) for each in draft.finished)
+        if not draft.total.manifest or not self._is_small(author_count):
             self._paced_until.pop((draft.offer_kind, draft.is_slow), None)
         return draft.take_block()
 
@@ -386,9 +408,11 @@ class Collector:
             needs_tunnel = any(each.capability is Capability.RELAYED and not each.author.address for each in offers)
             timeout_s = (timeout_count + _ROUTE_TIMEOUTS * needs_tunnel) * context.connections.timeouts.base_s
             collection = replace(collection, straggler_timeout_s=timeout_s, keeps_members=keeps_members)
+        elif self._may_drop_slow(offers) and not any(map(self._history.is_slowest, offers)):
+            collection = replace(collection, straggler_timeout_s=_SLOW_TIMEOUTS * context.connections.timeouts.base_s)
         task: SumTask
         if epochs is None or epochs.try_bypass_epoch(offers):
-            batches = self._plan_batches(offers, is_first=is_first)
+            batches = self._plan_batches(draft, offers)
             task, holders = self._start_tree(collection, batches, count_holders(len(batches)) if is_first else 1)
         else:
             task, batches, holders = epochs.start_epoch(collection, offers), [], ()
@@ -400,12 +424,13 @@ class Collector:
         for offer in offers:
             self._pending.pop(self._get_key(offer), None)
 
-    def _plan_batches(self, offers: Sequence[EntryOffer], *, is_first: bool) -> list[BatchPlan]:
-        """Authors whose plain updates miss the first collection may be starved, so earlier ones add their sums."""
+    def _plan_batches(self, draft: BlockDraft, offers: Sequence[EntryOffer]) -> list[BatchPlan]:
+        """If the plain updates of a few authors come late, those may be starved, so earlier ones add their sums."""
         context, min_count = self._context, self._context.settings.min_aggregation_count
         rotation = self._stripe_index + context.clock.swarm_round // _ROTATION_ROUNDS
         outsiders = self._history.list_capable(len(offers)) or [context.contact]
-        are_all_late = not is_first and offers[0].kind.lane is not Lane.STEP and len(outsiders) > 1
+        is_tail = 2 * len(offers) < len(draft.author_ids) and len(offers) <= self._batch_size * len(outsiders) / 2
+        are_all_late = is_tail and draft.offer_kind.lane is not Lane.STEP
         offers = self._history.exclude_late_peers(offers, are_all_late=are_all_late)
         batches = plan_batches(offers, outsiders, min_count, rotation, context.rng, len(context.state.stripes))
         # The owner learns the sum of a single batch in any case.

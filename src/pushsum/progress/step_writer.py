@@ -36,6 +36,8 @@ _LATE_INTERVAL_ROUNDS = 6
 _RETURNED_FRACTION, _RETURNED_QUIET_ROUNDS = 3 / 4, 0.1
 # It waits this long for a block that is still being collected.
 _MAX_OVERLAP_ROUNDS = 2
+# While there are blocks of fast steps, those of slow ones are this far apart.
+_SLOW_INTERVAL_ROUNDS = 3
 # Steps that are offered later than this after the start of a round would delay its block.
 _OPEN_ROUNDS = 0.25
 # A dropped step only waits for the next block. So the straggler timeout is a base timeout for this many batches, and
@@ -60,11 +62,11 @@ class StepWriter(Collector):
         self._trainers = trainers
         # By the collection id of a draft, the oldest base of its offers. A lender's later offers have later ones.
         self._base_step_counts: dict[int, int] = {}
-        self._lent_at = self._delayed_until = -math.inf
+        self._lent_at = self._delayed_until = self._slow_opened_at = -math.inf
         # It includes the collections of the previous owner.
         self.late_collected_at = -math.inf
-        # The time of the last block of fast steps, and the number of its authors and of the offers that it left.
-        self._written_at, self._expected_count = -math.inf, 0
+        # Of the last block of fast steps: its time, its authors plus the offers that it left, and the fast trainers.
+        self._written_at, self._expected_count, self._trainer_count = -math.inf, 0, 0
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
         # `Timeouts.request_s` as of the last advance, since it is too costly to compute for each offer.
         self._request_s = context.connections.timeouts.request_s
@@ -120,10 +122,27 @@ class StepWriter(Collector):
         if self._find_own_head() is not None:
             self._write_block(successor.incarnation, Sum(), 1.0)
 
-    @property
-    def _quiet_rounds(self) -> float:
-        has_returned = len(self._pending) >= _RETURNED_FRACTION * self._expected_count > 0
-        return _RETURNED_QUIET_ROUNDS if has_returned else super()._quiet_rounds
+    def _compute_quiet_rounds(self, offered_count: int) -> float:
+        quiet_rounds = super()._compute_quiet_rounds(offered_count)
+        min_count = max(_RETURNED_FRACTION * self._expected_count, self._context.settings.min_aggregation_count)
+        if not self._expected_count or offered_count < min_count or self._tasks.epochs is not None:
+            return quiet_rounds
+        if offered_count >= max(self._expected_count, self._trainer_count):
+            slow_count = sum(each.offer.is_slow for each in self._pending.values())
+            if offered_count - slow_count >= self._trainer_count > 0:
+                return 0.0
+        return min(quiet_rounds, _RETURNED_QUIET_ROUNDS)
+
+    def _try_admit_collection(self, kind: UploadKind, offers: Sequence[EntryOffer]) -> bool:
+        """Return False if `offers` are slow steps, which would add a second block to each round."""
+        clock = self._context.clock
+        if not all(each.is_slow and not each.is_stopping for each in offers) or self._tasks.epochs is not None:
+            return True
+        has_fast_block = any(not each.is_slow and each.opened_at == clock.now for each in self._drafts)
+        if has_fast_block and 0 < clock.now - self._slow_opened_at < (_SLOW_INTERVAL_ROUNDS - 0.5) * clock.period_s:
+            return False
+        self._slow_opened_at = clock.now
+        return True
 
     def _is_round_due(self, first_at: float) -> bool:
         clock, count = self._context.clock, len(self._pending)
@@ -157,6 +176,7 @@ class StepWriter(Collector):
     def _take_block(self, draft: BlockDraft) -> tuple[OpenCollection, Sum]:
         if not draft.is_slow and draft.total.manifest:
             self._written_at, self._expected_count = self._context.clock.now, len(draft.author_ids) + len(self._pending)
+            self._trainer_count = self._count_fast_trainers()
         return super()._take_block(draft)
 
     def _plan_stragglers(self, draft: BlockDraft, offers: Sequence[EntryOffer], retry_count: int) -> tuple[float, bool]:
