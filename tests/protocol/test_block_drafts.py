@@ -140,7 +140,7 @@ def test_a_member_on_a_slow_link_holds_nobody_and_is_published_later(monkeypatch
     submit_noise(swarm, ["slow"], size, as_step=as_step)
     swarm.run_rounds(0.1)
     submit_noise(swarm, names, size, as_step=as_step)
-    assert swarm.run_rounds(2.5, lambda: are_published(swarm, names))
+    assert swarm.run_rounds(3, lambda: are_published(swarm, names))
     assert sum_counter(swarm, "stragglers_dropped") == 1
     assert swarm.run_rounds(120, lambda: are_published(swarm, ["slow"]))
 

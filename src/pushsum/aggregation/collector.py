@@ -44,7 +44,7 @@ _SLOW_TIMEOUTS = 3.75
 # A batch that keeps its members costs no block. It is retried within the second number, but at most this often.
 _KEPT_BATCH_TIMEOUTS, _RETRY_TIMEOUTS, _MAX_RETRY_COUNT = 0.6, 1.8, 4
 # Added if an author needs a tunnel, which follows a failed punch.
-_ROUTE_TIMEOUTS = 1 / 8
+_ROUTE_TIMEOUTS = 0.2
 # An author that has not been invited repeats its offer sooner than this.
 _OFFER_ROUNDS = 2.5
 # A block of a few updates costs as much as one of all. So from this many members, collections of one kind with less

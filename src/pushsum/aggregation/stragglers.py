@@ -14,6 +14,8 @@ from pushsum.wire.messages.collections import Collection
 # The wait after half of the callees have answered, over the time that they took. It grows to the second value as the
 # straggler timeout grows to a base timeout: on full links, equal subtrees differ by a factor of 2, and a retry is slow.
 _MIN_ELAPSED_RATIO, _MAX_ELAPSED_RATIO = 0.75, 3.0
+# What it grows by is at most this, so that a straggler delays the others by under 4 rounds.
+_MAX_EXTENSION_ROUNDS = 1.5
 # What each level adds to that wait, in base timeouts.
 _LEVEL_TIMEOUTS = 1 / 16
 
@@ -42,10 +44,10 @@ class StragglerWatch:
         if self._deadline is None:
             if answered_count < pending_count:
                 return False
-            fraction = min(1.0, self._timeout_s / connections.timeouts.base_s)
-            ratio = _MIN_ELAPSED_RATIO + fraction * (_MAX_ELAPSED_RATIO - _MIN_ELAPSED_RATIO)
-            wait_s = ratio * (clock.now - self._started_at) + self._timeout_s + self._level * level_s
-            self._deadline = clock.now + wait_s
+            elapsed_s, fraction = clock.now - self._started_at, min(1.0, self._timeout_s / connections.timeouts.base_s)
+            extension_s = fraction * (_MAX_ELAPSED_RATIO - _MIN_ELAPSED_RATIO) * elapsed_s
+            wait_s = _MIN_ELAPSED_RATIO * elapsed_s + min(extension_s, _MAX_EXTENSION_ROUNDS * clock.period_s)
+            self._deadline = clock.now + wait_s + self._timeout_s + self._level * level_s
         # After a pause of this peer, replies may be waiting in its sockets.
         return clock.is_due(max(self._deadline, clock.now - connections.requests.uptime_s + level_s))
 

@@ -39,7 +39,7 @@ _MAX_OVERLAP_ROUNDS = 2
 # While there are blocks of fast steps, those of slow ones are this far apart.
 _SLOW_INTERVAL_ROUNDS = 3
 # Steps that are offered later than this after the start of a round would delay its block.
-_OPEN_ROUNDS = 0.25
+_OPEN_ROUNDS = 0.1
 # A dropped step only waits for the next block. So the straggler timeout is a base timeout for this many batches, and
 # falls to this fraction as more authors would wait.
 _STRAGGLER_BATCH_COUNT, _MIN_STRAGGLER_TIMEOUTS = 1, 1 / 8
