@@ -108,12 +108,25 @@ def test_an_unsent_step_counts_as_its_receipt_says(has_later_step):
     assert device.get_status().mixed_update_index == 0
     later = has_later_step and submit_step(rollout, "g")
     assert not device.get_receipt(rollout.pending_ids["g"]).is_scale_exact
+    # A scale refers to the swarm's weight when the step is published, which may precede the directory's own.
+    weight_units = {}
+
+    def record_weights():
+        update_ids = [rollout.pending_ids["g"], *([later.update_id] if later else [])]
+        for update_id in (each for each in update_ids if device.get_receipt(each).is_scale_exact):
+            weight_units.setdefault(update_id, device.state.replica.get_weight_units(0))
+        return len(weight_units) == len(update_ids)
+
+    for _ in range(8000):
+        if record_weights():
+            break
+        rollout.swarm.run_rounds(0.001)
     progress = rollout.wait_for_agreement()
     distances = {rollout.pending_ids["g"]: progress[2]} | ({later.update_id: progress[1]} if later else {})
     for update_id, moved in distances.items():
         receipt = device.get_receipt(update_id)
         assert receipt.is_final and receipt.is_scale_exact
-        fraction = device.state.joined_weight / device.state.replica.get_weight_units(0)
+        fraction = device.state.joined_weight / weight_units[update_id]
         assert 0 < moved == pytest.approx(receipt.scale * fraction, rel=0.05)
 
 
