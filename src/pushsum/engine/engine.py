@@ -356,11 +356,12 @@ class Engine:
         context, slots = self._context, {UNKNOWN_ACCOUNT_ID: 1} if is_in_doubt else {}
         for stripe in context.state.stripes:
             if (values := stripe.select(mass)).any() or weight_units or update_indexes:
+                # The owner of a trained stripe drops a sum with model mass, whose remainder would count as an update.
+                if lane is not Lane.UPDATE and context.state.progress[stripe.index].branches:
+                    values = np.zeros(stripe.size)
                 data = round_mass(context, stripe.index, values)
                 entry = Entry(entry_id, lane, weight_units, lane is Lane.UPDATE, data, slots, update_indexes)
-                # The remainder enters the lane UPDATE, where that of a model would count in a swarm that has trained.
-                is_kept = lane is Lane.UPDATE or not context.state.progress[stripe.index].branches
-                remainder = compact_mass((values - decode_mass(data, stripe.bounds)) * is_kept)
+                remainder = compact_mass(values - decode_mass(data, stripe.bounds))
                 context.save_record(EntryAdded(stripe.index, entry, remainder))
         self._joins.recompute_digest()
         context.clock.schedule(context.clock.now)
