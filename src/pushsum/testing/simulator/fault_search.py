@@ -26,7 +26,7 @@ from pushsum.testing.simulator.swarm_checks import (
     wait_for_convergence,
     wait_for_held_updates,
 )
-from pushsum.testing.simulator.thresholds import draw_thresholds, require_full_batches
+from pushsum.testing.simulator.thresholds import draw_thresholds, list_privacy_overrides
 from pushsum.testing.simulator.topology import assign_address_families, block_random_pairs
 from pushsum.testing.simulator.training_jobs import TrainingJobs, draw_profile
 from pushsum.testing.simulator.violations import PromiseViolationError, require
@@ -107,7 +107,7 @@ def run_seed(
         faults = FaultSchedule(swarm, step_fraction=rng.choice((0, 0, 0, 0, 0 if _holds_updates(swarm) else 0.5)))
     is_masked = swarm.config.settings.upload_mode == "masked" and mixing != "pairs"
     has_full_batches = has_steps and schedule_name is None and is_masked and rng.random() < 0.6
-    overrides += [require_full_batches()] * has_full_batches
+    overrides += list_privacy_overrides(has_full_batches=has_full_batches)
     faults.counts.update(steps=int(has_steps), size_thresholds=int(has_thresholds), full_batches=int(has_full_batches))
     faults.counts["slow_links"] += has_slow_links
     swarm.scheduler.log_event("swarm", "thresholds", {name: value for _, name, value in overrides})

@@ -1,10 +1,12 @@
 """Lets a swarm of a few peers reach the rules that switch on with size, by lowering their thresholds."""
 
+import math
 import random
 from types import ModuleType
 
 from pushsum.accounts import block_rounding, cohorts, manifest
 from pushsum.aggregation import collector, plan
+from pushsum.engine import steps
 from pushsum.progress import step_author, step_writer
 from pushsum.replication import recent_blocks
 from pushsum.roster import join_gossip
@@ -42,6 +44,10 @@ def draw_thresholds(rng: random.Random) -> list[Override]:
     return [(module, name, rng.choice(values)) for rule in rules for module, name, values in rule]
 
 
-def require_full_batches() -> Override:
-    """Return the override with which steps need a full batch from `min_aggregation_count` trainers on."""
-    return step_author, "MIN_PRIVATE_TRAINER_COUNT", 0
+def list_privacy_overrides(*, has_full_batches: bool) -> list[Override]:
+    """With `has_full_batches`, steps need one from `min_aggregation_count` members on, and first steps send no join.
+
+    Otherwise the number of members requires none, since the survivors of a large swarm must publish their steps.
+    """
+    member_count = 0 if has_full_batches else math.inf
+    return [(module, "MIN_PRIVATE_MEMBER_COUNT", member_count) for module in (step_author, steps)]
