@@ -13,6 +13,7 @@ from dataclasses import dataclass, field
 import xxhash
 
 from pushsum.base.constraints import check_range
+from pushsum.base.limits import BoundedDict
 from pushsum.errors import ProtocolError
 from pushsum.overlay.connection import Connection
 from pushsum.overlay.connections import Contact
@@ -35,6 +36,9 @@ from pushsum.wire.messages.calls import (
 # For each connection. It is 2 s at 2 Mbit/s, and four times the bandwidth-delay product of 20 Mbit/s and 50 ms.
 WINDOW_SIZE_BYTES = 512 * 2**10
 MAX_WINDOW_CHUNK_COUNT = 256
+# Heartbeats and replies wait behind a window. One that takes longer than this shrinks, down to this fraction.
+_MAX_WINDOW_ROUNDS, _MIN_WINDOW_S, _MIN_WINDOW_FRACTION = 0.25, 0.5, 0.25
+_MAX_NARROW_WINDOW_COUNT = 256
 MAX_DOWNLOAD_COUNT = 16 * MAX_PAYLOAD_COUNT
 MAX_CACHED_PAYLOAD_COUNT = 4 * MAX_PAYLOAD_COUNT
 # Each capacity is the larger of a size and a number of payloads of the maximum size.
@@ -180,6 +184,8 @@ class Downloads:
         )
         # A dict for its order.
         self._in_flight: dict[tuple[Connection, ChunkRequest], None] = {}
+        # By peer id, the fraction of `WINDOW_SIZE_BYTES` that a source gets, if that is below 1.
+        self._window_fractions = BoundedDict[int, float](_MAX_NARROW_WINDOW_COUNT)
         self.progressed_at = -math.inf
         # Whether a fetch has started since the last `advance`.
         self.has_new_fetch = False
@@ -233,7 +239,8 @@ class Downloads:
         if (connection, request) not in self._in_flight:
             return
         del self._in_flight[connection, request]
-        self._transport.connections.complete_request(connection, request)
+        if duration_s := self._transport.connections.complete_request(connection, request):
+            self._resize_window(sender_id, duration_s)
         if reply.data is None:
             self._abort_fetches_from(connection.contact, reference)
             return
@@ -273,13 +280,21 @@ class Downloads:
         for fetch in sorted(self._fetches, key=lambda each: each.missing_size_bytes):
             if (source := self._transport.connections.get_by_contact(fetch.source)) is None:
                 continue
+            window_bytes = WINDOW_SIZE_BYTES * self._window_fractions.get(fetch.source.peer_id, 1.0)
             for request in self._iterate_unrequested_chunks(fetch, expected):
                 used_bytes[source] += _compute_window_cost_bytes(request)
-                if used_bytes[source] > WINDOW_SIZE_BYTES:
+                if used_bytes[source] > window_bytes:
                     break
                 self._in_flight[source, request] = None
                 expected.add(request)
                 self._transport.send_request(source, request, request)
+
+    def _resize_window(self, peer_id: int, duration_s: float) -> None:
+        """`duration_s` is that of one chunk, which has waited for the others in its window."""
+        max_duration_s = max(_MAX_WINDOW_ROUNDS * self._transport.clock.period_s, _MIN_WINDOW_S)
+        fraction = self._window_fractions.pop(peer_id, 1.0) * min(2.0, max_duration_s / duration_s)
+        if fraction < 1:
+            self._window_fractions.put(peer_id, max(fraction, _MIN_WINDOW_FRACTION))
 
     def _iterate_unrequested_chunks(self, fetch: Fetch, expected: set[ChunkRequest]) -> Iterator[ChunkRequest]:
         for reference in fetch.missing:
