@@ -81,14 +81,22 @@ def test_no_offer_takes_a_route_through_a_leaf():
         assert leaf_id not in {each.tracker.route.next_hop_id for each in stripes}
 
 
+def create_empty_swarm(snapshot_policy=None, **options):
+    template = create_swarm(ConvergenceConfig(1, PARAMETER_COUNT, warmup_rounds=0, **options))
+    return Swarm(replace(template.config, snapshot_policy=snapshot_policy), template.workload, Scheduler())
+
+
+def add_equal_peer(swarm, name, seed_names, **options):
+    swarm.add_host(name, seed_names, **options)
+    swarm.add_peer(name, model=swarm.workload.get_model(0), weight=1.0)
+
+
 @pytest.fixture
 def idle_swarm():
     """Peers with disks. The last three have slept through an update."""
-    model = create_swarm(ConvergenceConfig(1, PARAMETER_COUNT, warmup_rounds=0))
-    swarm = Swarm(replace(model.config, snapshot_policy=SnapshotPolicy()), model.workload, Scheduler())
+    swarm = create_empty_swarm(SnapshotPolicy())
     for name in "abcdxyz":
-        swarm.add_host(name, [each for each in "abcd" if each in swarm.hosts])
-        swarm.add_peer(name, model=model.workload.get_model(0), weight=1.0)
+        add_equal_peer(swarm, name, [each for each in "abcd" if each in swarm.hosts])
     swarm.run_rounds(20)
     for name in "xyz":
         swarm.devices[name].close()
@@ -132,3 +140,17 @@ def test_no_peer_takes_its_share_of_a_busy_link_for_a_slow_link():
     for _ in range(16):
         swarm.run_rounds(0.25)
         assert list_leaves(swarm) == []
+
+
+def test_heartbeats_stay_in_time_behind_a_slow_relay_that_carries_all_steps():
+    swarm = create_empty_swarm(full_parameter_count=2_000_000)
+    add_equal_peer(swarm, "relay", [], link_slowdown=10)
+    for name in "abcdefgh":
+        add_equal_peer(swarm, name, ["relay"], nat_kind="symmetric")
+    swarm.run_rounds(10)
+    nodes = [get_node(swarm, name) for name in swarm.devices]
+    opened_count, rng = sum(each.counters["accounts_opened"] for each in nodes), np.random.default_rng(0)
+    for name in swarm.devices:
+        swarm.submit_update(name, swarm.schema.split(rng.normal(size=swarm.schema.size)), as_step=True)
+    wait_until(swarm, lambda: not any(each.state.pending_steps for each in nodes), 60)
+    assert sum(each.counters["accounts_opened"] for each in nodes) == opened_count

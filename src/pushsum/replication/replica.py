@@ -218,8 +218,12 @@ class Replica:
         self._review_at = clock.now + slow_sources.review_interval_s
         clock.schedule(self._review_at)
         sources = self._list_sources()
-        others = self._first_download.select_sources([each for each in sources if each.contact.peer_id != peer_id])
-        if all(map(slow_sources.is_slow, others)):
+        # One that has refused would refuse again, and the download would only move between slow sources.
+        excluded_ids = {peer_id, *self._busy}
+        others = [
+            each for each in self._first_download.select_sources(sources) if each.contact.peer_id not in excluded_ids
+        ]
+        if not any(slow_sources.can_replace(call, each) for each in others):
             return
         has_reported_slow = any(
             each.contact.peer_id == peer_id and each.capability is Capability.SLOW for each in sources

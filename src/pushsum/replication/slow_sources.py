@@ -32,7 +32,22 @@ class SlowSources:
         return interval_s * self._context.connections.requests.overload_factor
 
     def is_slow(self, neighbor: Neighbor) -> bool:
-        return neighbor.capability is Capability.SLOW or self._was_slow(neighbor.contact.peer_id)
+        if neighbor.capability is Capability.SLOW or self._was_slow(neighbor.contact.peer_id):
+            return True
+        relay = self._context.connections.find_carrier(neighbor.connection) if neighbor.connection.is_relayed else None
+        return relay is not None and (relay.is_full or self._was_slow(relay.contact.peer_id))
+
+    def can_replace(self, call: Call[CallBody], neighbor: Neighbor) -> bool:
+        """Return whether `neighbor` is fast, and has no relay whose link the reply to `call` crosses too."""
+        connections = self._context.connections
+        if (
+            self.is_slow(neighbor)
+            or (current := connections.get_by_peer_id(call.contact.peer_id)) is neighbor.connection
+        ):
+            return False
+        if current is None or not neighbor.connection.is_relayed:
+            return True
+        return connections.find_carrier(neighbor.connection) not in (current, connections.find_carrier(current))
 
     def should_replace(self, call: Call[CallBody], *, has_reported_slow: bool) -> bool:
         """Return whether another source would probably deliver the rest of the reply to `call` sooner."""
