@@ -5,6 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from pushsum.base.phases import Throttle
+from pushsum.settings import SwarmSettings
 from pushsum.storage.store import SnapshotPolicy
 from pushsum.testing.simulator.convergence import ConvergenceConfig, create_swarm
 from pushsum.testing.simulator.scheduler import Scheduler
@@ -154,3 +156,24 @@ def test_heartbeats_stay_in_time_behind_a_slow_relay_that_carries_all_steps():
         swarm.submit_update(name, swarm.schema.split(rng.normal(size=swarm.schema.size)), as_step=True)
     wait_until(swarm, lambda: not any(each.state.pending_steps for each in nodes), 60)
     assert sum(each.counters["accounts_opened"] for each in nodes) == opened_count
+
+
+def test_a_newcomer_does_not_download_the_model_from_the_reserve_of_a_budget():
+    swarm = create_empty_swarm(settings=SwarmSettings(small_batch_policy="hold"))
+    for name in "abc":
+        add_equal_peer(swarm, name, ["a"])
+    swarm.add_host("spent", ["a", "b", "c"])
+    device = swarm.add_peer("spent", model=swarm.workload.get_model(0), weight=1.0, has_budget=True)
+    swarm.run_rounds(10)
+    # Its update lacks a full batch, so its handover does not end.
+    swarm.submit_update("spent")
+    device.set_throttle(Throttle.HAND_OVER)
+    swarm.run_rounds(2)
+    counters = device.config.host.counters
+    sent_bytes = counters["block_bytes"]
+    swarm.add_host("newcomer", ["spent"])
+    for name in "abc":
+        swarm.network.set_pair_blocked("newcomer", name)
+    swarm.add_peer("newcomer", adopt=True)
+    swarm.run_rounds(6)
+    assert not device.node.core.node.is_offline and counters["block_bytes"] == sent_bytes

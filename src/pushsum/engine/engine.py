@@ -561,7 +561,8 @@ class Engine:
             self._first_contact = _FirstContact.PAST
         match body := request.body:
             case CatchUpRequest():
-                self._stripes[body.stripe_index].replica.handle_request(request, body)
+                is_on_reserve = self._activity.has_budget and self._handover.goal is not Goal.RUN
+                self._stripes[body.stripe_index].replica.handle_request(request, body, is_on_reserve=is_on_reserve)
             case JoinsRequest() if body.data and self._handover.goal is Goal.LEAVE:
                 request.refuse()
             case JoinsRequest():

@@ -26,15 +26,13 @@ from pushsum.accounts.version import Version
 from pushsum.engine.remainder_handover import RemainderHandover
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import ProtocolError
+from pushsum.replication.replica import LEAVER_COPY_COUNT
 from pushsum.roster.context import Context
 from pushsum.roster.join_gossip import JoinGossip
 from pushsum.roster.neighbors import Neighbor, Neighbors
 from pushsum.rpc.calls import Call, Request
 from pushsum.wire.messages.handover import Confirmation, SuccessorRequest
 from pushsum.wire.messages.shares import CallBody
-
-# The leaver may be the second disk of a final update, whose first disk is one of these.
-_HOLDER_COUNT = 2
 
 
 class Succession:
@@ -111,7 +109,7 @@ class Succession:
             for each in self._neighbors.list_reporting()
             if all(each.has_copy(index, version) for index, version in enumerate(self._required_versions))
         ]
-        has_enough_holders = len(holders) >= min(_HOLDER_COUNT, len(available))
+        has_enough_holders = len(holders) >= min(LEAVER_COPY_COUNT, len(available))
         return [each for each in available if each in holders] if has_enough_holders else []
 
     def _choose_successor(self, candidates: list[Neighbor]) -> None:

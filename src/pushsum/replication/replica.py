@@ -8,6 +8,7 @@ A new block, a night's backlog and the other side of a partition all arrive this
 import logging
 import math
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import islice
 from weakref import ref
 
@@ -50,6 +51,8 @@ _MIN_RETRY_ROUNDS, _MAX_RETRY_ROUNDS = 0.03, 0.25
 _MAX_BUSY_WAIT_ROUNDS = 1
 _MAX_RELAY_DELAY_ROUNDS = 1.5
 _EMPTY_VERSION = Version()
+# The copies that a leaver waits for. It may be the second disk of a final update, whose first disk is one of these.
+LEAVER_COPY_COUNT = 2
 _logger = logging.getLogger(__name__)
 
 
@@ -172,7 +175,10 @@ class Replica:
         tolerance = context.settings.agreement_tolerance
         return choose_grids(context.state.schema, self._stripe, branch.values, mass, divisor, tolerance)
 
-    def handle_request(self, request: Request[CallBody], body: CatchUpRequest) -> None:
+    def handle_request(self, request: Request[CallBody], body: CatchUpRequest, *, is_on_reserve: bool) -> None:
+        """A peer that `is_on_reserve` has only the bytes for its handover, and sends only what that needs."""
+        if is_on_reserve and self._has_enough_copies():
+            body = replace(body, needs_small_reply=True)
         self._server.handle_request(request, body)
 
     def advance(self) -> None:
@@ -193,6 +199,12 @@ class Replica:
                 self._downlink.release(self._stripe.index)
             elif self._downlink.try_start(self._stripe.index, source.contact.peer_id):
                 self._request_blocks(source)
+
+    def _has_enough_copies(self) -> bool:
+        """Return whether as many neighbors have this replica as a `leave` requires."""
+        index, version = self._stripe.index, self.version
+        copy_count = sum(each.has_copy(index, version) for each in self._neighbors.list_reporting())
+        return copy_count >= max(1, min(LEAVER_COPY_COUNT, len(self._neighbors.list_available())))
 
     def _choose_source(self) -> Neighbor | None:
         if not self._sources:

@@ -36,8 +36,10 @@ from pushsum.wire.messages.calls import (
 # For each connection. It is 2 s at 2 Mbit/s, and four times the bandwidth-delay product of 20 Mbit/s and 50 ms.
 WINDOW_SIZE_BYTES = 512 * 2**10
 MAX_WINDOW_CHUNK_COUNT = 256
-# Heartbeats and replies wait behind a window. One that takes longer than this shrinks, down to this fraction.
-_MAX_WINDOW_ROUNDS, _MIN_WINDOW_S, _MIN_WINDOW_FRACTION = 0.25, 0.5, 0.25
+# Heartbeats and replies wait behind a window. One that takes longer than both of these times shrinks.
+_MAX_WINDOW_ROUNDS, _MIN_WINDOW_S = 0.25, 0.5
+# By whether the connection is relayed. Two chunks keep a link busy, and a relay has other tunnels that do.
+_MIN_WINDOW_FRACTIONS = {False: 0.5, True: 0.25}
 _MAX_NARROW_WINDOW_COUNT = 256
 MAX_DOWNLOAD_COUNT = 16 * MAX_PAYLOAD_COUNT
 MAX_CACHED_PAYLOAD_COUNT = 4 * MAX_PAYLOAD_COUNT
@@ -240,7 +242,7 @@ class Downloads:
             return
         del self._in_flight[connection, request]
         if duration_s := self._transport.connections.complete_request(connection, request):
-            self._resize_window(sender_id, duration_s)
+            self._resize_window(connection, duration_s)
         if reply.data is None:
             self._abort_fetches_from(connection.contact, reference)
             return
@@ -289,12 +291,13 @@ class Downloads:
                 expected.add(request)
                 self._transport.send_request(source, request, request)
 
-    def _resize_window(self, peer_id: int, duration_s: float) -> None:
+    def _resize_window(self, connection: Connection, duration_s: float) -> None:
         """`duration_s` is that of one chunk, which has waited for the others in its window."""
+        peer_id = connection.contact.peer_id
         max_duration_s = max(_MAX_WINDOW_ROUNDS * self._transport.clock.period_s, _MIN_WINDOW_S)
         fraction = self._window_fractions.pop(peer_id, 1.0) * min(2.0, max_duration_s / duration_s)
         if fraction < 1:
-            self._window_fractions.put(peer_id, max(fraction, _MIN_WINDOW_FRACTION))
+            self._window_fractions.put(peer_id, max(fraction, _MIN_WINDOW_FRACTIONS[connection.is_relayed]))
 
     def _iterate_unrequested_chunks(self, fetch: Fetch, expected: set[ChunkRequest]) -> Iterator[ChunkRequest]:
         for reference in fetch.missing:
