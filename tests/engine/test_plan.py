@@ -24,9 +24,10 @@ def create_offers(count, rng, capabilities=(Capability.REACHABLE,)):
     return [each.create_offer(0, Manifest(), UploadKind(Lane.UPDATE), has_update=True) for each in offerers]
 
 
-def test_no_peer_aggregates_two_stripes_although_their_offers_differ():
+@pytest.mark.parametrize("author_count", [100, 130, 2000])
+def test_no_peer_aggregates_two_stripes_although_their_offers_differ(author_count):
     rng, loads = random.Random(0), Counter()
-    offers = create_offers(2000, rng)
+    offers = create_offers(author_count, rng)
     for index in range(STRIPE_COUNT):
         received = [replace(each, stripe_index=index) for each in offers if rng.random() < 0.98]
         batches = plan_batches(received, [], MIN_COUNT, index, rng, STRIPE_COUNT)
@@ -37,7 +38,7 @@ def test_no_peer_aggregates_two_stripes_although_their_offers_differ():
     assert max(loads.values()) == 1
 
 
-@pytest.mark.parametrize(("author_count", "max_fraction"), [(30, 0), (100, 0), (2000, 0.1)])
+@pytest.mark.parametrize(("author_count", "max_fraction"), [(30, 0), (40, 0), (2000, 0.1)])
 def test_two_peers_seldom_upload_to_each_other(author_count, max_fraction):
     rng, uploads = random.Random(2), set()
     offers = create_offers(author_count, rng)
@@ -50,7 +51,7 @@ def test_two_peers_seldom_upload_to_each_other(author_count, max_fraction):
 
 def test_moving_aggregators_keeps_each_update_count_and_the_capabilities_of_all_aggregators():
     rng = random.Random(1)
-    offers = create_offers(1000, rng, (Capability.RELAYED, Capability.BUDGETED, Capability.REACHABLE))
+    offers = create_offers(1000, rng, (Capability.RELAYED, *[Capability.BUDGETED, Capability.REACHABLE] * 10))
     offers = {each.author: replace(each, has_update=index >= 9) for index, each in enumerate(offers)}
     plans = (plan_batches(list(offers.values()), list(offers), MIN_COUNT, 0, rng, count) for count in (1, STRIPE_COUNT))
     plain, assigned = (

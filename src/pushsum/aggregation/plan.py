@@ -20,8 +20,8 @@ FAN_IN = 4
 SPARE_MEMBER_COUNT = 2
 # Push-sum among 2, 4 and 8 holders sends 2, 8 and 24 stripes. From these batch counts, that is under 5% of all bytes.
 _MIN_BATCH_COUNTS = (2, 16, 48)
-# With fewer batches, all stripes usually have the same ones, and some stripe would lack assigned aggregators.
-_MIN_ASSIGNED_BATCH_COUNT = 16
+# With fewer batches, all stripes usually have the same ones, and some stripe would have too few assigned aggregators.
+_MIN_ASSIGNED_BATCH_COUNT = 5
 
 
 def split_evenly(items: Sequence[T], count: int) -> list[tuple[T, ...]]:
@@ -58,14 +58,23 @@ def plan_batches(
     ordered = sorted(offers, key=lambda each: each.position)
     updates, others = [each for each in ordered if each.has_update], [each for each in ordered if not each.has_update]
     batch_size = min_count + SPARE_MEMBER_COUNT
+    is_assigned = stripe_count > 1 and len(offers) >= _MIN_ASSIGNED_BATCH_COUNT * batch_size
+
+    def split_batches(part: list[EntryOffer]) -> list[tuple[EntryOffer, ...]]:
+        """A somewhat larger batch takes less time than an aggregator of two stripes."""
+        count = max(1, len(part) // batch_size)
+        capable = (each for each in part if each.capability >= Capability.BUDGETED)
+        assigned_count = sum(_is_assigned(each, stripe_count) for each in capable) if is_assigned else count
+        return split_evenly(part, assigned_count if count / 2 < assigned_count < count else count)
+
     if len(others) < batch_size:
-        groups = split_evenly(updates, max(1, len(updates) // batch_size))
+        groups = split_batches(updates)
         groups[0] += tuple(others)
     else:
-        groups = [group for part in (updates, others) for group in split_evenly(part, max(1, len(part) // batch_size))]
+        groups = split_batches(updates) + split_batches(others)
     members = [list(group) for group in groups if group]
     capable = [_list_capable(group) for group in members]
-    if stripe_count > 1 and len(members) >= _MIN_ASSIGNED_BATCH_COUNT:
+    if is_assigned:
         _assign_aggregators(members, capable, stripe_count)
     aggregators = {index: each[rotation % len(each)] for index, each in enumerate(capable) if each}
     if stripe_count > 1:
@@ -97,6 +106,10 @@ def _list_capable(group: Sequence[EntryOffer]) -> list[EntryOffer]:
     return [each for each in group if each.capability >= min_capability]
 
 
+def _is_assigned(offer: EntryOffer, stripe_count: int) -> bool:
+    return offer.position % stripe_count == offer.stripe_index
+
+
 def _assign_aggregators(members: list[list[EntryOffer]], capable: list[list[EntryOffer]], stripe_count: int) -> None:
     """Reduce each batch's `capable` members to one whose position, modulo `stripe_count`, is the stripe's index.
 
@@ -107,7 +120,7 @@ def _assign_aggregators(members: list[list[EntryOffer]], capable: list[list[Entr
     spares: defaultdict[tuple[Capability, bool], list[tuple[int, EntryOffer]]] = defaultdict(list)
     lacking_indexes = []
     for index, candidates in enumerate(capable):
-        if assigned := [each for each in candidates if each.position % stripe_count == each.stripe_index]:
+        if assigned := [each for each in candidates if _is_assigned(each, stripe_count)]:
             capable[index] = assigned[:1]
             for each in assigned[1:]:
                 spares[each.capability, each.has_update].append((index, each))
