@@ -44,7 +44,7 @@ A step must outlast the flood of a heartbeat, which takes more hops at 20,000 pe
 ## Planned transfers
 
 We expected to need the successor's consent in advance, and a way to hand over open collections. Measurement showed otherwise. A transfer follows a block at once, so the successor's heartbeat reaches the trainers
-before that block does, and their next offers go to it. In the simulator, over 32 rounds, with [drafts of blocks](block-drafts.md):
+before that block does, and their next offers go to it. In the simulator, over 32 rounds, with drafts of blocks:
 
 | Swarm | Steps a fast peer and round, with no transfer | With one in 8 rounds |
 |---|---|---|
