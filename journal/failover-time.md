@@ -11,7 +11,7 @@ If all three are gone, the lottery remains.
 
 The new account is younger, so the silent owner's heartbeat would still be preferred. The deputy's heartbeat therefore *voids* it, up to the version that the deputy had.
 As in SWIM, a running owner refutes that with one more heartbeat. It never voids its own, so it keeps its collections, and the deputy hands the empty account over.
-A false failover thus costs three empty blocks and two rounds of repeated offers, and no merge.
+A false failover thus costs three empty blocks, and each offer is sent twice more.
 
 | Option | Result |
 |---|---|
@@ -21,7 +21,26 @@ A false failover thus costs three empty blocks and two rounds of repeated offers
 | More frequent heartbeats | Not built. Each costs every peer a message on every link, and pings cost four peers a stripe. |
 | Deputies for plain updates too | Not built. Idle peers would pay for the pings, and a false failover puts uploads in doubt. |
 
-With 48 real trainers on one core, whose event loops waited for it through 60% of each round of 4 s, no deputy took over in 14 rounds.
+**Real peers.** 36 trainers on 2 cores, with one stripe and rounds of 4 s. In round 5 of 12, a tenth and the owner were paused. The two versions ran at the same time on separate cores.
+The new one has the other changes to collections too, and the outage came between two collections, which is the easy case.
+
+| Run | Worst round's p99, in rounds: before | After | Steps a round: before | After |
+|---|---|---|---|---|
+| Public, seed 1 | 2.95 | 1.37 | 0.83 | 1.00 |
+| Public, seed 2 | 3.10 | 1.45 | 0.83 | 1.00 |
+| One public peer, seed 3 | 3.31 | 1.31 | 0.83 | 1.00 |
+
+**Simulated,** with 40 trainers and the fault at three phases of a round:
+
+| Fault | p99, in rounds: before | After |
+|---|---|---|
+| All 8 owners and a tenth go silent | 2.7, 2.9, 3.2 | 1.1, 1.5, 2.7 |
+| The one owner pauses for 0.7 rounds | 1.0, 1.3, 1.6 | 1.05, 2.35, 2.6 |
+| It pauses for 1.2 rounds | 1.45, 1.8, 2.1 | 1.35, 1.6, 1.95 |
+| A tenth of 150 go silent, but not the owner | | 1.25, 1.85, 1.9 |
+
+In a trace of the first fault, all stripes had an owner after 0.44 to 0.62 rounds. The rest was the lost collection, and members that the next one dropped.
+A pause is a false failover. None caused a merge, but one costs a round if both owners invite the same authors at once. With starved cores there was none: four runs had 32 to 64 real trainers on one core, and made 0.2 to 0.55 steps a round.
 
 **Wrong guesses.** The deadline was first computed anew in each batch. The overlay's own timeout then closed the connection and marked the owner as overloaded, which moved the third deputy's deadline by 4 rounds.
 And a deputy whose link to a running owner was broken took over in every round, since the owner still named it. It now waits until it has heard that owner directly.

@@ -3,7 +3,18 @@
 import pytest
 
 from pushsum.testing.simulator.step_latency import TrainingRun
-from tests.protocol.support import create_swarm, find_name, get_node, get_peer_id, list_owners, sum_counter, wait_until
+from tests.protocol.faults import get_value
+from tests.protocol.support import (
+    create_swarm,
+    find_name,
+    get_node,
+    get_peer_id,
+    list_owners,
+    submit_update,
+    sum_counter,
+    wait_until,
+)
+from tests.protocol.test_announcements import announce_steps
 
 NAMES = "abcdefghijkl"
 
@@ -64,3 +75,22 @@ def test_an_owner_has_no_deputies_once_training_has_ended():
     run, _, deputies = start_training()
     run.swarm.run_rounds(12)
     assert len(deputies) == 3 and not get_tracker(run.swarm, "a").route.heartbeat.deputy_tags
+
+
+def test_the_first_step_block_after_a_failover_counts_a_late_announcement():
+    swarm = create_swarm("abcd", stripe_count=1, upload_mode="plain", min_cohort_count=1)
+    for name in "abcd":
+        submit_update(swarm, name, 0.0, as_step=True)
+    swarm.run_rounds(8)
+    (owner,) = list_owners(swarm)
+    swarm.devices[owner].stop(is_power_lost=True)
+    names = [each.name for each in swarm.list_running()]
+    announce_steps(swarm, names)
+    wait_until(swarm, lambda: list_owners(swarm))
+    (owner,) = list_owners(swarm)
+    delayed = next(name for name in names if name != owner)
+    swarm.devices[delayed].pause()
+    swarm.scheduler.call_later(0.33 * swarm.period_s, swarm.devices[delayed].resume)
+    submit_update(swarm, owner, 3.0, as_step=True)
+    swarm.run_rounds(2)
+    assert get_value(swarm, owner) == pytest.approx(2.0, rel=0.02)

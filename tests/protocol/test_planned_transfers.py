@@ -2,7 +2,8 @@
 
 from pushsum.engine import ownership
 from pushsum.testing.simulator.step_latency import TrainingRun
-from tests.protocol.support import create_swarm, get_node, list_owners, sum_counter
+from tests.protocol.faults import set_owner
+from tests.protocol.support import create_swarm, find_non_owner, get_node, list_owners, sum_counter
 
 NAMES = "abcdefghijkl"
 
@@ -30,3 +31,14 @@ def test_steps_do_not_wait_for_a_long_collection_of_updates_before_a_transfer(mo
     assert list_owners(swarm) == [owner] and len(run.latencies_rounds) >= 4 * len(NAMES)
     run.run_rounds(2)
     assert list_owners(swarm) != [owner]
+
+
+def test_the_interval_of_late_steps_outlasts_a_transfer():
+    def get_writer(name):
+        return get_node(swarm, name).engine._stripes[0].ownership.term.step_writer
+
+    swarm = create_swarm("abc", stripe_count=1)
+    (owner,), successor = list_owners(swarm), find_non_owner(swarm)
+    get_writer(owner).late_collected_at = get_node(swarm, owner).clock.now - swarm.period_s
+    set_owner(swarm, successor)
+    assert 2 < (get_node(swarm, successor).clock.now - get_writer(successor).late_collected_at) / swarm.period_s < 5
