@@ -23,7 +23,7 @@ Three seeds of three rounds, old and new alternately, on a 32-core Xeon that oth
 | Lists, and their bytes | 5,000, 2.03 MB | 220 to 310, 0.87 MB |
 | Plans | 0.50 MB | 0.37 MB |
 | Decoding all plans once | 54 to 82 ms, or 170 with a garbage collection | 26 to 49 ms |
-| A forwarder of about a third of them | 0.29 to 0.87 s | 0.13 to 0.44 s |
+| A forwarder of a sixth to a half of them | 0.29 to 0.87 s | 0.13 to 0.44 s |
 | Renewals only | 1.87 to 2.01 s | 0.22 to 0.37 s |
 | Plain updates | 2.46 to 2.94 s | 0.57 to 0.72 s |
 | Steps in lists of 1 over the whole round, one seed | 5.6 to 7.2 s | 0.62 to 0.88 s |
