@@ -405,3 +405,16 @@ def test_correlated_steps_need_a_refinement_only_before_their_first_block(monkey
     refined_counts = [train_round() for _ in range(3)]
     assert refined_counts == [2 * bool(correlation)] * 3
     assert max(np.log2(chosen / plain) for chosen, plain in moduli) < max_excess_bits
+
+
+def test_a_stripe_with_narrow_integers_is_not_decoded_for_its_first_upload(monkeypatch):
+    """The last stripe has the vector, whose grid is fine."""
+    training, decoded, decode_mass = Training(step_rows="all"), [], step_author.decode_mass
+
+    def record_decoding(data, bounds):
+        decoded.append(bounds)
+        return decode_mass(data, bounds)
+
+    monkeypatch.setattr(step_author, "decode_mass", record_decoding)
+    training.train(1)
+    assert decoded == [training.nodes[0].state.stripes[-1].bounds] * len(training.nodes)

@@ -40,14 +40,14 @@ class BranchOrigin:
 
     @classmethod
     def from_values(cls, values: Array) -> "BranchOrigin":
-        factors = (generate_random_words("origin", _CHUNK_SIZE) / 2.0**16 - 0.5) / len(values)
+        factors = np.tile((generate_random_words("origin", _CHUNK_SIZE) / 2.0**16 - 0.5) / len(values), 2)
         sums = np.zeros(_CHUNK_SIZE)
         # Element-wise operations give every peer the same bits.
         with np.errstate(under="ignore"):
             for start in range(0, len(values), _CHUNK_SIZE):
-                chunk = values[start : start + _CHUNK_SIZE]
-                sums[: len(chunk)] += chunk * factors[: len(chunk)]
-                factors = np.roll(factors, 1)
+                # Each chunk has the factors of the previous one, rotated by one index.
+                chunk, offset = values[start : start + _CHUNK_SIZE], -(start // _CHUNK_SIZE) % _CHUNK_SIZE
+                sums[: len(chunk)] += chunk * factors[offset : offset + len(chunk)]
         while len(sums) > _SKETCH_SIZE:
             sums = sums[::2] + sums[1::2]
         return cls(compute_model_digest(values.data), tuple(sums.tolist()))

@@ -80,6 +80,8 @@ class StepAuthor:
         self._is_slow = False
         # Those of the last step, if this run has saved it and prepared no upload since.
         self._unsent_indexes: IndexRange | None = None
+        # Until then, that step's `data` and its integers, if those are narrow. Decoding takes a third of an invitation.
+        self._unsent_mass: tuple[bytes, FixedPoint] | None = None
         self._loan: _Loan | None = None
         wait_s = _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
         self._offer_at = activity.first_offer_times.setdefault(stripe_index, context.clock.now + wait_s)
@@ -133,7 +135,9 @@ class StepAuthor:
         steps = np.ldexp(0.5, np.frexp(np.maximum(steps, _MIN_STEP))[1])
         branch = self._replica.progress.merged
         is_upward = find_fine_segments(context.state, index, branch.values if branch else np.abs(mass))
-        data = encode_fixed_point(round_to_fixed_point(mass, bounds, steps, context.rng, is_upward), bounds)
+        rounded = round_to_fixed_point(mass, bounds, steps, context.rng, is_upward)
+        data = encode_fixed_point(rounded, bounds)
+        self._unsent_mass = (data, rounded) if rounded.integers.itemsize == 2 and self._tracker.route else None
         # Rounding can add a step, and so can the error of `peaks`.
         peaks = np.where(peaks > 0, (np.ceil(peaks / steps) + 1) * steps, 0.0)
         stop, indexes = max(self.log.issued_label + 1, min_label), (update_index, update_index)
@@ -256,7 +260,7 @@ class StepAuthor:
         self, entries: list[StepEntry], header: SumHeader, projection: Projection | None
     ) -> tuple[Float64Array | FixedPoint, bytes] | None:
         """Return the values and the extent of the upload of `entries`, or None if `projection` does not suit them."""
-        mass = reduce(add_masses, (decode_mass(entry.data, self._stripe.bounds) for entry in entries))
+        mass = reduce(add_masses, map(self._take_mass, entries))
         grid_steps, peaks = map(np.array, combine_bounds(entries))
         # Two values with the grid and the bound of each segment have its extent.
         extent = measure_extent(np.stack([grid_steps, peaks], 1).ravel(), tuple(range(0, 2 * len(peaks) + 1, 2)))
@@ -276,6 +280,12 @@ class StepAuthor:
             return upload
         values = upload[0].compute_values(Segments(projector.mass_bounds))
         return np.concatenate([values, row_counts[0]]), upload[1] + row_counts[1]
+
+    def _take_mass(self, entry: StepEntry) -> Float64Array:
+        if self._unsent_mass is None or self._unsent_mass[0] is not entry.data:
+            return decode_mass(entry.data, self._stripe.bounds)
+        (_, rounded), self._unsent_mass = self._unsent_mass, None
+        return rounded.compute_values(Segments(self._stripe.bounds))
 
     def _may_lend(self) -> bool:
         """An earlier upload of the entry might still be published, with rows of the remainder."""
