@@ -91,8 +91,10 @@ class Phone(threading.Thread):
 def run_worker(task, settings, commands, results):
     """Host phones as threads, and score their models on request."""
     faulthandler.enable()
-    # After a fork, this replaces PyTorch's thread pool. Phones that start together would race to do so, and crash.
+    # After a fork, these replace PyTorch's thread pool and its autograd engine. Phones that start together would race
+    # to do so, and crash.
     torch.set_num_threads(1)
+    torch.ones(1, requires_grad=True).square().backward()
     phones, stopped_phones, samples, tensors_by_digest = {}, [], [], {}
     while command := commands.get():
         match command:

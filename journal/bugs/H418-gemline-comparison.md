@@ -1,4 +1,4 @@
-# H418: the Gemline example learns more slowly than with 0.5, and sometimes crashes (open)
+# H418: the Gemline example learned more slowly than with 0.5 (not repeated), and sometimes crashed (fixed)
 
 **Found by.** A comparison of ab2b2f82 with 19df4f7f, which has the new divisor and unbiased blocks, but not the fixes of H480 and W440.
 
@@ -32,6 +32,11 @@ So neither the divisor nor the rounding of blocks costs this model more than 0.8
 With a host and four phones as processes, and rounds of 1 s, resumed jobs began after 0.34 to 0.67 s with 0.5, and after 0.27 to 0.40 s since. A new peer's took 0.43 and 0.71 s, in one run each.
 In the simulator, a restarted peer was current after 0.03 to 0.04 rounds with both if any member had kept running, also after 45 rounds of absence. If none had, it took 0.29 to 0.42 rounds with 0.5, and 0.30 to 0.33 since.
 
-**The crash.** One run of each commit ended with "a training process exited with code -11", a segmentation fault. No stack was recorded, so it may be in PyTorch, the example or the trainer. Rerun with `PYTHONFAULTHANDLER=1`.
+**The crash.** One run of each commit ended with "a training process exited with code -11", a segmentation fault.
+A loop that only forked workers and trained three models in threads, without any peer, crashed in 115 of 1,920 workers, most of them while the machine was busy.
+The core dump showed `Engine::~Engine` under `PythonEngine::get_python_engine`: after a fork, PyTorch replaces its autograd engine at the first use, without a lock, so two threads destroy it.
+A worker now runs one backward pass before it starts a phone, and enables `faulthandler`. Side by side on a quieter machine, none of 1,320 workers then crashed, against 2 of 1,348 without it, so the core dump is the main evidence.
 
-**Test.** None: it takes 5 minutes of 32 cores, and does not repeat.
+**Wrong guess.** That each thread's first operation replaces the thread pool. Doing that first, under the interpreter's lock, left 5 crashes in 230, against 7 in 232.
+
+**Test.** `test_a_worker_replaces_the_autograd_engine_before_it_starts_a_phone` in `tests/training/test_gemline.py`. The comparison has none: it takes 5 minutes of 32 cores.

@@ -36,3 +36,14 @@ def test_a_phone_trains_the_full_model(tmp_path, swarm_factory):
     )
     # The untrained model's perplexity is about its 4,096 output words.
     assert float(output.split()[-1]) < 1000
+
+
+def test_a_worker_replaces_the_autograd_engine_before_it_starts_a_phone():
+    """H418. The race itself crashes about one forked worker in a hundred."""
+    code = """
+import types, torch, swarm
+torch.autograd.backward = lambda *_, **__: print("backward")
+swarm.run_worker(None, None, types.SimpleNamespace(get=lambda: print("command")), None)
+"""
+    output = subprocess.check_output([sys.executable, "-c", code], cwd=EXAMPLE_DIRECTORY, text=True)
+    assert output.split() == ["backward", "command"]
