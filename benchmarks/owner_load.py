@@ -51,6 +51,7 @@ FORWARDER_COUNT = 8
 PARAMETER_COUNT = 32_768
 REPLY_DELAY_S = 1.0
 WINDOW_ROUNDS = 6
+FAST_FRACTION = 0.9
 
 
 class Meter:
@@ -135,7 +136,7 @@ class Fleet:
         rng = self._rng
         address = f"{rng.randrange(1, 100)}.{rng.randrange(256)}.{rng.randrange(256)}.{rng.randrange(256)}:7400"
         ends = (address, None) if rng.random() < 0.1 else (None, f"203.0.113.{rng.randrange(5)}:7400")
-        is_slow, author = rng.random() < 0.1, Contact(rng.getrandbits(63), rng.getrandbits(63), *ends)
+        is_slow, author = rng.random() < 1 - FAST_FRACTION, Contact(rng.getrandbits(63), rng.getrandbits(63), *ends)
         return Offerer(author, Capability.SLOW if is_slow else Capability.REACHABLE, rng.getrandbits(32), is_slow)
 
     def _intercept_call(self, contact: Contact, body: CallBody, *arguments: Any, **options: Any) -> Any:
@@ -221,6 +222,15 @@ def send_offers(swarm: Swarm, offers: list[EntryOffer], list_size: int, spread_s
             swarm.scheduler.call_later(rng.random() * spread_s, partial(send_list, message))
 
 
+def count_steps(engine: Any) -> int:
+    return int(engine._context.state.progress[0].step_count)
+
+
+def wait_for_steps(swarm: Swarm, engine: Any, step_count: float) -> None:
+    """Trainers begin their next steps once a block has the last ones."""
+    swarm.run_rounds(3, lambda: count_steps(engine) >= step_count)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     for option, default in {"trainers": 20_000, "rounds": 4, "idle-rounds": 1, "list-size": 4, "seed": 0}.items():
@@ -242,12 +252,15 @@ def main() -> None:
     for round_index in range(options.rounds + options.idle_rounds):
         owner.totals.clear()
         forwarder.totals.clear()
-        step_count = engine._context.state.progress[0].step_count
+        started_at, first_count = swarm.scheduler.now, count_steps(engine)
         if round_index < options.rounds:
             send_offers(swarm, fleet.list_offers(options.offers), options.list_size, options.spread, rng)
-        swarm.run_rounds(1)
-        step_count = engine._context.state.progress[0].step_count - step_count
-        print(json.dumps({"published_steps": step_count, "owner": owner.totals, "forwarder": forwarder.totals}))
+            if options.offers == "steps":
+                wait_for_steps(swarm, engine, first_count + FAST_FRACTION * options.trainers * 0.95)
+        block_wait_s = swarm.scheduler.now - started_at
+        swarm.scheduler.run_for(max(0.0, swarm.period_s - block_wait_s))
+        result = {"published_steps": count_steps(engine) - first_count, "block_wait_s": round(block_wait_s, 2)}
+        print(json.dumps(result | {"owner": owner.totals, "forwarder": forwarder.totals}))
     if options.profile:
         pstats.Stats(profile).sort_stats("cumulative").print_stats(70)
 
