@@ -1,15 +1,26 @@
 """A saved step never changes, and counts in every stripe or in none."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from pushsum import StaleUpdateError, StepQueueFullError
+from pushsum.accounts.branches import Progress
 from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.peer.waits import check_update_retained
 from pushsum.replication.replica import Replica
 from tests.protocol.faults import for_each_mixing, ignore_step_offers, is_published, set_owner
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, list_owners, restart_peer, wait_until
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    create_swarm,
+    get_node,
+    list_owners,
+    restart_peer,
+    wait_until,
+)
 
 STALENESS_LIMIT_ROUNDS, STRIPE_SIZE = 8, 80
 # The value that the steps of other peers change.
@@ -250,6 +261,22 @@ def test_a_lower_weight_limit_drops_only_the_steps_above_it(step_weights):
     for value_index, (receipt, step_weight) in enumerate(zip(receipts, step_weights, strict=True)):
         assert_receipt_is_true(swarm, receipt, value_index)
         assert (read_coefficients(swarm)[:, value_index] > 0.1).tolist() == [step_weight <= 10] * 2
+
+
+def test_a_step_that_a_merge_has_discarded_in_its_only_stripe_is_not_published_in_another(monkeypatch):
+    swarm = create_trained_swarm()
+    (ignored := ignore_step_offers(monkeypatch)).add(1)
+    receipt = save_step(swarm, "phone", 0)
+    state = get_node(swarm, "phone").state.replica
+    wait_until(swarm, lambda: not state.step_logs[0].entries)
+    [(chain_id, branch)] = state.progress[0].branches.items()
+    header = replace(branch.header, discarded=branch.header.manifest)
+    state.progress[0] = Progress({chain_id: replace(branch, header=header)})
+    swarm.run_rounds(1)
+    ignored.clear()
+    swarm.run_rounds(8)
+    assert not read_coefficients(swarm)[1, 0] and not state.step_logs[1].entries
+    assert not swarm.devices["phone"].get_receipt(receipt.update_id).is_scale_exact
 
 
 def lower_limit_between_stripes(monkeypatch, **settings):

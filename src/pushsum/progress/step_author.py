@@ -31,6 +31,7 @@ from pushsum.progress.step_staleness import (
     has_caught_up,
     has_lost_origin,
     is_committed,
+    is_discarded,
     is_stale,
 )
 from pushsum.replication.replica import Replica
@@ -339,7 +340,9 @@ class StepAuthor:
         for entry in self.log.entries:
             # After a catch-up, every stripe shows whether a copy of this disk has published the step.
             has_mixed = (context.clock.mixed_at or 0.0) > entry.saved_at + context.clock.staleness_limit_s
-            if entry.has_other_origin or (has_mixed and is_stale(context, entry)):
+            if entry.upload_stop and is_discarded(context.state, entry):
+                drop_step(context, entry, range(len(context.state.stripes)))
+            elif entry.has_other_origin or (has_mixed and is_stale(context, entry)):
                 if not is_committed(context.state, entry):
                     drop_step(context, entry, range(len(context.state.stripes)))
                 elif has_lost_origin(context.state, entry):

@@ -33,6 +33,15 @@ def counts_in_any_stripe(state: ReplicaState, entry: StepEntry) -> bool:
     )
 
 
+def is_discarded(state: ReplicaState, entry: StepEntry) -> bool:
+    """Return whether merges have discarded the step in all stripes that have published it, and there is one."""
+    headers = (each.merged.header for each in state.progress if each.merged is not None)
+    is_in_discarded = any(
+        each.discarded and each.discarded.count_labels(entry.author_id, entry.stop - 1, entry.stop) for each in headers
+    )
+    return is_in_discarded and not counts_in_any_stripe(state, entry)
+
+
 def has_lost_origin(state: ReplicaState, entry: StepEntry) -> bool:
     """Return whether the stripe of `entry` must give up that committed step for its origin.
 
