@@ -55,6 +55,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Number formats](number-formats.md), *partly replaced* | How are weight and mass represented? |
 | | [Channels](channels.md), *replaced* | Why does the sender commit alone, and how do shares settle after a leave or a fork? |
 | | [Masking](masking.md), *partly replaced* | How does an owner get the sum of its members' updates, and none of them? |
+| | [What every peer pays](peer-cpu.md) | Where does a trainer's CPU go in a large swarm, and what do its tables cost? |
 | | [Resource use](resource-use.md) | Where do CPU, memory and disk go, and what stands in the way of less? |
 | | [Storage](storage.md) | What is logged, and how is damage told from a torn tail? |
 | | [Migration](migration.md), *partly replaced* | How does a directory of format 1 open whole? |

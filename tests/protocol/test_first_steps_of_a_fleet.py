@@ -1,13 +1,14 @@
 """A fleet's first steps send no joins, and wait for full batches."""
 
+import numpy as np
 import pytest
 
 from pushsum.accounts.joins import JoinMap
 from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.reports import JoinList, JoinsRequest
-from tests.protocol.faults import record_messages
-from tests.protocol.support import create_swarm, get_node, submit_update, sum_counter
+from tests.protocol.faults import expect_failure, record_messages
+from tests.protocol.support import FixedWorkload, create_swarm, get_node, submit_update, sum_counter
 
 NAMES = [f"p{index}" for index in range(MIN_PRIVATE_MEMBER_COUNT)]
 
@@ -51,3 +52,15 @@ def test_a_newcomer_that_lacks_the_joins_counts_the_authors(swarm):
     state.joins = JoinMap.from_mapping({state.join_id: state.joins[state.join_id]})
     del state.join_totals
     assert get_node(swarm, NAMES[0]).engine._stripes[0].step_author.needs_full_batch
+
+
+@pytest.mark.parametrize(
+    "last_value", [1.0, pytest.param(0.0, marks=expect_failure("P620: a step of zeros counts towards a full batch"))]
+)
+def test_a_step_is_not_added_to_only_six_other_changes(last_value):
+    swarm = create_swarm(NAMES, workload=FixedWorkload({"w": np.zeros(128)}), stripe_count=1)
+    swarm.run_rounds(8)
+    for name, value in zip(NAMES, [1.0] * 7 + [last_value], strict=False):
+        swarm.submit_update(name, {"w": np.full(128, value)}, as_step=True)
+    swarm.run_rounds(5)
+    assert sum_counter(swarm, "exposed_steps") == 0
