@@ -25,6 +25,8 @@ The table has the model's move for a round of all jobs over their mean, in the s
 | The same, with durations in proportion to the count | 0.95, 0.89 | 0.62, 0.57 | 0.79, 0.81 | 0.89, 0.96 |
 | 24 of those | 0.98 | 0.59 | 0.76 | 0.90 |
 
+With the later limit for each base and the new timing of collections, the five rows gave 0.89, 0.88; 0.98, 0.93; 0.87, 0.85; 0.87, 0.96; and 0.85. The tester's run on real processes was not repeated.
+
 | Rejected | Why |
 |---|---|
 | A light round counts with its announced weight, or its block gets a lower divisor | It magnifies a round of few examples. |
