@@ -73,6 +73,7 @@ class BatchTask:
         self._collection = collection
         self._bounds = context.get_bounds(collection)
         self._attempt_count = 0
+        self._started_at = context.clock.now
         # Of each attempt that has requested uploads.
         self._batch_ids: list[int] = []
         self._calls: list[Call[CallBody]] = []
@@ -87,6 +88,8 @@ class BatchTask:
     def advance(self) -> None:
         if self._state in (_State.INVITING, _State.UPLOADING):
             self._drop_late_members()
+        else:
+            self._resume_failed_calls()
         if self._state is _State.INVITING and all(call.is_finished for call in self._calls):
             self._request_masses()
         while self._state not in (_State.INVITING, _State.FINISHED):
@@ -115,18 +118,29 @@ class BatchTask:
     def _start_calls(self, state: _State, bodies: Sequence[tuple[Contact, CallBody]]) -> None:
         self._state = state
         self._stragglers = StragglerWatch(self._context, self._collection, 0)
+        self._bodies, self._state_started_at = bodies, self._context.clock.now
         self._calls = [self._context.calls.start_call(contact, body) for contact, body in bodies]
 
     def _invite_members(self, members: Sequence[Contact]) -> None:
         self._attempt_count += 1
         self._start_calls(_State.INVITING, [(each, MemberRequest(self._collection)) for each in members])
 
+    def _resume_failed_calls(self) -> None:
+        """Once all uploads have arrived, a failure discards them. So a call is repeated for as long as they took."""
+        if self._context.clock.now - self._state_started_at < self._state_started_at - self._started_at:
+            for index, call in enumerate(self._calls):
+                if call.state is CallState.FAILED and self._may_be_busy(call):
+                    self._calls[index] = self._context.calls.start_call(*self._bodies[index])
+
     def _drop_late_members(self) -> None:
         """Cancel the calls that are late, unless a full batch needs them. This peer's own upload takes no time."""
         context, collection = self._context, self._collection
         remote = [each for each in self._calls if each.contact.peer_id != context.state.peer_id]
         pending = [each for each in remote if not each.is_finished]
-        is_overdue = self._stragglers.is_overdue(sum(each.reply is not None for each in remote), len(pending))
+        # A few dropped members may never get a full batch. If the parent drops all of them, they have one.
+        is_alive = not collection.keeps_members and any(map(self._has_been_heard, pending))
+        answered_count = sum(each.reply is not None for each in remote)
+        is_overdue = self._stragglers.is_overdue(answered_count, len(pending), is_alive=is_alive)
         missing = [each for each in remote if each.state is CallState.FAILED] + pending * is_overdue
         if collection.keeps_members and any(map(self._may_be_busy, missing)):
             context.counters["stragglers_dropped"] += len(missing)
@@ -134,6 +148,10 @@ class BatchTask:
         elif is_overdue and not self._needs_members(pending):
             context.counters["stragglers_dropped"] += len(pending)
             self.cancel()
+
+    def _has_been_heard(self, call: Call[CallBody]) -> bool:
+        connection = self._context.connections.get_by_contact(call.contact)
+        return connection is not None and connection.heard_at > self._state_started_at
 
     def _may_be_busy(self, call: Call[CallBody]) -> bool:
         """Return False if the callee has stopped, or its host does not answer."""

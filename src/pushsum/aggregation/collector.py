@@ -433,8 +433,9 @@ class Collector:
         are_all_late = is_tail and draft.offer_kind.lane is not Lane.STEP
         offers = self._history.exclude_late_peers(offers, are_all_late=are_all_late)
         batches = plan_batches(offers, outsiders, min_count, rotation, context.rng, len(context.state.stripes))
-        # The owner learns the sum of a single batch in any case.
-        return [replace(batches[0], aggregator=context.contact)] if len(batches) == 1 else batches
+        # The owner learns the sum of a single batch in any case. But a tree of steps needs its link at the same time.
+        is_busy = bool(draft.running) and draft.offer_kind.lane is Lane.STEP
+        return [replace(batches[0], aggregator=context.contact)] if len(batches) == 1 and not is_busy else batches
 
     def _start_tree(
         self, collection: Collection, batches: Sequence[BatchPlan], holder_count: int

@@ -35,8 +35,11 @@ class StragglerWatch:
         self._started_at = context.clock.now
         self._deadline: float | None = None
 
-    def is_overdue(self, answered_count: int, pending_count: int) -> bool:
-        """Return whether `pending_count` calls are late, if `answered_count` similar ones have been answered."""
+    def is_overdue(self, answered_count: int, pending_count: int, *, is_alive: bool = False) -> bool:
+        """Return whether `pending_count` calls are late, if `answered_count` similar ones have been answered.
+
+        If one of their callees `is_alive`, the straggler timeout is at least a base timeout.
+        """
         clock, connections = self._context.clock, self._context.connections
         if self._timeout_s is None or not pending_count:
             return False
@@ -48,8 +51,9 @@ class StragglerWatch:
             extension_s = fraction * (_MAX_ELAPSED_RATIO - _MIN_ELAPSED_RATIO) * elapsed_s
             wait_s = _MIN_ELAPSED_RATIO * elapsed_s + min(extension_s, _MAX_EXTENSION_ROUNDS * clock.period_s)
             self._deadline = clock.now + wait_s + self._timeout_s + self._level * level_s
+        deadline = self._deadline + is_alive * max(0.0, connections.timeouts.base_s - self._timeout_s)
         # After a pause of this peer, replies may be waiting in its sockets.
-        return clock.is_due(max(self._deadline, clock.now - connections.requests.uptime_s + level_s))
+        return clock.is_due(max(deadline, clock.now - connections.requests.uptime_s + level_s))
 
     def raise_level(self) -> None:
         """Watch calls of the next level, which have started at the same time."""
