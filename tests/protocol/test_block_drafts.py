@@ -173,7 +173,7 @@ def test_the_late_upload_of_a_dropped_member_does_not_reveal_its_step(fleet_rule
     monkeypatch.setattr(MaskedUpload, "encode", record_upload)
     sent = record_messages(swarm, lambda sender, _, phase: sender == names[0] and phase == "upload")
     submit_noise(swarm, names, size, as_step=True)
-    wait_until(swarm, lambda: are_published(swarm, names[1:]), max_rounds=1)
+    wait_until(swarm, lambda: are_published(swarm, names[1:]), max_rounds=1.5)
     first, *_, last = [find_body(message).masks for _, _, phase, message in sent if phase == "mask"]
     assert first.batch_id != last.batch_id
     assert (
@@ -284,3 +284,31 @@ def test_slow_collections_that_do_not_end_leave_room_for_fast_ones(monkeypatch):
     for name in names[2:]:
         submit_ones(swarm, name)
     assert swarm.run_rounds(1.5, lambda: are_published(swarm, names[2:]))
+
+
+def test_a_member_whose_upload_progresses_is_not_left_without_a_batch(fleet_rules, monkeypatch):
+    monkeypatch.setattr(Pace, "is_slow", False)
+    size = 100_000
+    swarm, names = create_fleet(6, size)
+    add_peer(swarm, "slower", None, link_slowdown=20, is_dial_only=True)
+    wait_until(swarm, lambda: swarm.devices["slower"].get_status().is_current, max_rounds=20)
+    swarm.run_rounds(4)
+    swarm.network.links = replace(swarm.network.links, model_scale=5.0)
+    submit_noise(swarm, [*names, "slower"], size, as_step=True)
+    assert swarm.run_rounds(3, lambda: are_published(swarm, [*names, "slower"]))
+    assert sum_counter(swarm, "stragglers_dropped") == 0
+
+
+def test_a_long_batch_survives_a_timeout_of_its_unmasking():
+    size = 20_000
+    swarm, names = create_fleet(5, size)
+    swarm.network.links = replace(swarm.network.links, model_scale=500.0)
+    sent = record_messages(swarm)
+    submit_noise(swarm, names, size)
+    wait_until(swarm, lambda: any(phase == "unmask" for _, _, phase, _ in sent))
+    device = swarm.devices[next(receiver for _, receiver, phase, _ in sent if phase == "unmask")]
+    device.pause()
+    wait_until(swarm, lambda: sum_counter(swarm, "calls_failed"))
+    device.resume()
+    wait_until(swarm, lambda: are_published(swarm, names), max_rounds=30)
+    assert sum_counter(swarm, "repeated_uploads") == 0

@@ -118,7 +118,8 @@ class BatchTask:
     def _start_calls(self, state: _State, bodies: Sequence[tuple[Contact, CallBody]]) -> None:
         self._state = state
         self._stragglers = StragglerWatch(self._context, self._collection, 0)
-        self._bodies, self._state_started_at = bodies, self._context.clock.now
+        self._bodies = bodies
+        self._state_started_at = self._called_at = self._context.clock.now
         self._calls = [self._context.calls.start_call(contact, body) for contact, body in bodies]
 
     def _invite_members(self, members: Sequence[Contact]) -> None:
@@ -126,11 +127,13 @@ class BatchTask:
         self._start_calls(_State.INVITING, [(each, MemberRequest(self._collection)) for each in members])
 
     def _resume_failed_calls(self) -> None:
-        """Once all uploads have arrived, a failure discards them. So a call is repeated for as long as they took."""
-        if self._context.clock.now - self._state_started_at < self._state_started_at - self._started_at:
+        """A failure now discards all uploads, so calls that time out are repeated for as long as those took."""
+        context, now = self._context, self._context.clock.now
+        has_timed_out = now >= self._called_at + context.connections.timeouts.base_s / 2
+        if has_timed_out and now - self._state_started_at < self._state_started_at - self._started_at:
             for index, call in enumerate(self._calls):
-                if call.state is CallState.FAILED and self._may_be_busy(call):
-                    self._calls[index] = self._context.calls.start_call(*self._bodies[index])
+                if call.state is CallState.FAILED:
+                    self._calls[index], self._called_at = context.calls.start_call(*self._bodies[index]), now
 
     def _drop_late_members(self) -> None:
         """Cancel the calls that are late, unless a full batch needs them. This peer's own upload takes no time."""

@@ -31,8 +31,8 @@ _SPARE_LENDER_COUNT = 1
 _BURST_ROUNDS = 0.1
 # Late steps shorten their block or need one of their own, so they are collected at most this often.
 _LATE_INTERVAL_ROUNDS = 6
-# A round waits for this fraction of the last block's authors, until a round after that block. Otherwise the trainers
-# would split into groups, each with blocks of its own. Once they are back, a short pause ends their offers.
+# A round waits for this fraction of the last block's authors, until a round after that block, or half a round if
+# most are back. Otherwise the trainers would split into groups, each with its own blocks. A short pause then suffices.
 _RETURNED_FRACTION, _RETURNED_QUIET_ROUNDS = 3 / 4, 0.1
 # It waits this long for a block that is still being collected.
 _MAX_OVERLAP_ROUNDS = 2
@@ -155,7 +155,9 @@ class StepWriter(Collector):
         has_burst_passed, waited_at = self._has_burst_passed(), self._written_at + clock.period_s
         if not clock.is_due(self._started_at + clock.period_s):
             return False
-        if count < _RETURNED_FRACTION * self._expected_count and not clock.is_due(waited_at):
+        wait_rounds = 1.0 if 2 * count < self._expected_count else 0.5
+        is_early = count < _RETURNED_FRACTION * self._expected_count
+        if is_early and not clock.is_due(self._written_at + wait_rounds * clock.period_s):
             return False
         return has_burst_passed or self._have_offers_ended(max(first_at + clock.period_s, waited_at))
 
