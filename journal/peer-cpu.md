@@ -50,7 +50,7 @@ A peer keeps recent blocks up to the size of the whole branch. That size omitted
 
 ## What stands in the way
 
-The target is missed. Among 2,000 peers on slower, shared machines, a trainer still used 0.11 to 0.16 s a round at 52006897. What remains is flat, and follows the number of wake-ups:
+The target is missed. Among 20,000 peers on slower, shared machines, a trainer still used 0.12 s a round at fc483663, and 0.03 s when idle. What remains is flat, and follows the number of wake-ups:
 
 | Not done | Most that it could save, of 80 ms | Why not |
 |---|---|---|
@@ -59,3 +59,5 @@ The target is missed. Among 2,000 peers on slower, shared machines, a trainer st
 | No polling for interrupts in the trainer's waits | 3 ms | A signal handler that sets the event could deadlock a real wait. |
 | Payloads that are pushed, without a release | A fifth of the messages | Pulled chunks are what makes transfers resumable. |
 | A longer pause between batches than 20 ms | Not measured | Every hop of a step would pay it. |
+
+With 2M parameters, a round among 20 peers took 740 ms, of which 86 were in the kernel, with 9,800 page faults. Keeping freed arrays might avoid those, at the cost of a phone's memory.
