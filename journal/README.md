@@ -36,6 +36,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Fleet scale](fleet-scale.md) | What grows with the number of peers? |
 | | [The owner's load](owner-load.md) | What do the offers of 20,000 trainers cost an owner? |
 | | [Mass start](mass-start.md) | What breaks when thousands of peers start at once? |
+| | [Slow links](slow-links.md) | How does a peer tell its own slow link from its partner's? |
 | | [Pairs on slow links](pairs-on-slow-links.md) | How does a step count whole in pairs, and why is there no fallback? |
 | | [Rounded blocks](rounded-blocks.md) | What does rounding a block save, and who keeps the remainder? |
 | | [Seeds](seeds.md) | What does a public host without a model do? |

@@ -20,3 +20,15 @@ a seed does.
 
 **Later seeds.** At 5231f5a, 4200009 mixes in pairs with three slow peers of eight, and is at 1.02e-3 after 60 rounds. In 5300040, one
 transfer takes five rounds, and an owner change returns a stale member's last installment. Both are open.
+
+## One slow relay
+
+**Symptom.** Eight phones behind symmetric NAT have one public peer on 2 Mbit/s, and all save a step of 2M uncompressed parameters. In three simulated runs they had not converged after 70 rounds, had opened 33 to 48 accounts, and had sent 153 to 160 MB through the relay.
+
+**Cause.** Each tunnel had up to 512 KiB of chunks queued, which took several rounds of its part of the relay. Heartbeats waited behind them and expired, and each new account added uploads and blocks.
+
+**Fix.** A window that takes over a quarter of a round shrinks, to one chunk in a tunnel and two otherwise. No account is opened then; [the journal](../slow-links.md#windows) has the times.
+
+**Test.** `test_heartbeats_stay_in_time_behind_a_slow_relay_that_carries_all_steps` in `tests/protocol/test_slow_links.py`.
+
+**What remains.** The relay's 80 MB alone take 32 rounds, and more phones exceed the 60. If one chunk takes rounds, heartbeats still expire.

@@ -28,3 +28,18 @@ trainers return. See `test_idle_time_before_a_run_does_not_delay_its_last_step` 
 
 **Jobs.** [Wake slots](../wake-slots.md) make phones train together, and a job or a `step()` now returns after `budget_timeout_rounds`. Fewer than 8 phones with
 budget left still publish nothing. See `tests/training/test_wake_slots.py`.
+
+## Why the rest has no fix
+
+This also covers plain updates under `hold` (K15). Suppose that fewer than `min_aggregation_count` authors have an unpublished update, and that a block publishes any of them. Every member reads its estimate before and
+after that block, and the difference is their weighted sum. That is a sum of too few updates, whatever masks it travelled under.
+
+| Idea | Why it fails |
+|---|---|
+| Idle members add zeros | The difference is the same. |
+| Count several steps of one author | The sum still has too few people's data. |
+| Publish the same old updates again beside it | Members know the earlier block, and subtract it. |
+| Idle members add noise | Noise that stays changes the average, and noise that is removed later reveals the sum then. |
+| Let `suspend` return without publishing | It promises that the update counts on another disk. `close` already stops at once, and keeps the update. |
+
+So with too few authors, Privacy and Progress exclude each other, and the settings choose one.

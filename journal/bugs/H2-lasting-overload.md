@@ -45,3 +45,7 @@ not built, since messages would then arrive from a peer that counts as failed.
 
 **Cost.** Under overload, and for about 30 rounds after a long one, a dead peer is detected later: by up to 16 rounds more than the
 measured timeout. One stall or slow reply has that effect for a few rounds, if it exceeds a quarter of the timeout.
+
+**Why the pauses stay open.** Until it resumes, a paused peer sends exactly what an unplugged one does: nothing. Any rule that closes the connections of the second after some time closes those of the first too, so a longer
+timeout only moves the limit, and delays every failover. Only keeping timed-out connections in a bounded pool avoids the handshakes. That is possible, and still not built: every layer takes a failed connection for a closed one,
+and the gain is one handshake a connection and pause, about 4 ms of CPU.

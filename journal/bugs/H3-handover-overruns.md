@@ -21,3 +21,6 @@ the publish would weaken `suspend`. Other overruns during faults were not traced
 after the fix of [L11](L11-suspend-during-pause.md), which is too few to exclude the earlier rate of 2 in 1,856.
 
 **Test.** `tests/protocol/test_handover_deadline.py`. Its case with a full link is expected to fail.
+
+**A slow peer's `leave` after a restart** took 23 to 39 rounds in a tester's run, against 12 to 22 at ab2b2f82. Eight simulated cases with a plain update took 3.2 to 12.4 rounds against 1.4 to 9.2. Most of them waited last for the two shares of the
+rounding remainder, which the earlier release lost. The tester's figures were not reproduced, and nothing was changed.

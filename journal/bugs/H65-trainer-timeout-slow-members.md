@@ -16,3 +16,9 @@ That is still above the target of 1.03.
 **Cost.** The ratio compares equal numbers of local steps. Every sum of 8 needs the slow member, so all train at its pace: 73 updates in
 60 rounds, and a perplexity of 64.8. It was 62.0 with the timeouts, and 57.3 with release 0.3, which exposed sums of 7.
 A group with 8 fast trainers does not wait.
+
+## Why the pace has no fix
+
+With `f < 8` fast trainers, each block [needs](H19-step-wait-takes-13-rounds.md#why-the-rest-has-no-fix) steps of `8 - f` slow ones, and a step counts in one block. If `s` slow trainers each make `r` steps a round,
+there are at most `s * r / (8 - f)` blocks a round. With 7 fast trainers and one that is ten times slower, that is 0.1. A fast trainer goes on training meanwhile, and its next step has that progress.
+The bound rises with `s`. We did not measure how near the schedule comes to it for large `s`.

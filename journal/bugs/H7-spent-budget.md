@@ -21,3 +21,15 @@ The four seeds and the last phones awake were not attempted, and have no test.
 **Test.** `test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget`, and the last three tests of `tests/peer/test_budget.py`.
 
 **Cost.** 8.5 bytes a parameter of a disk budget, and one hash of the mass at each start.
+
+## With accounts
+
+**Symptom.** In the simulator, a newcomer downloaded 20 MB from a peer that was handing over on its reserve.
+
+**Cause.** A stopping peer adds no further sums and takes no tunnels, but still served every catch-up.
+
+**Fix.** With a budget, it refuses large replies for a stripe once as many neighbors have that stripe as a `leave` requires. The caller asks another neighbor, as it would after the stop.
+
+**Test.** `test_a_newcomer_does_not_download_the_model_from_the_reserve_of_a_budget` in `tests/protocol/test_slow_links.py`.
+
+**What remains.** Downloads, sums and tunnels that began before the handover still finish on the reserve, and so do the blocks that no neighbor has yet. Refusing those blocks would keep the handover from ending.
