@@ -64,3 +64,14 @@ def test_a_limit_ends_once_the_partners_are_as_slow(clock):
     for peer_id in range(24):
         run_transfers(clock, meter, [peer_id], SLOW_BYTES_PER_S, LinkLoad(SLOW_BYTES_PER_S, 1))
     assert meter.limit is None
+
+
+def test_inline_replies_keep_confirming_a_limit(clock):
+    meter, size_bytes, bytes_per_s = LinkMeter(clock), 20_000, 50_000
+    for round_index in range(1, 41):
+        for index in range(8):
+            duration_s = (index + 1) * size_bytes / bytes_per_s
+            clock.set_time(round_index * clock.period_s + duration_s)
+            meter.record_delivery(clock.now - duration_s, size_bytes)
+            meter.record_inline_rate(index, duration_s, size_bytes, 8 - index, IDLE_FAST_LINK)
+        assert bytes_per_s <= round(meter.limit) <= 2 * bytes_per_s

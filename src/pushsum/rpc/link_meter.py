@@ -32,8 +32,9 @@ _RECENT_ROUNDS = 3
 # Later transfers replace the highest lower bound, or an upper bound, once it is this old.
 _RETENTION_ROUNDS = 16
 # A transfer that has the link for less time shows mostly the latency of its two ends.
-# An inline reply has no separate round trip, which could be subtracted.
-_MIN_DURATION_S, _MIN_INLINE_DURATION_S = 0.2, 1.0
+_MIN_DURATION_S = 0.2
+# An inline reply has no round trip of its own that could be subtracted, so even short rounds keep its bounds this long.
+_MIN_INLINE_RECENT_S = 30.0
 # A partner that has measured nothing yet counts as fast only beside a transfer that has the link for this long.
 _MIN_UNCOMPARED_ROUNDS = 1
 # A limit ends after this many transfers in a row that have not confirmed it.
@@ -152,23 +153,23 @@ class LinkMeter:
     def record_rate(self, transfer: Transfer, bytes_per_s: float, payload_size_bytes: int, partner: LinkLoad) -> None:
         """Note that the connection of `transfer` has carried at most `bytes_per_s` since its start."""
         rate = bytes_per_s, self.count_partners(transfer)
-        self._record_upper_bound(transfer.peer_id, rate, payload_size_bytes, partner, _MIN_DURATION_S)
+        self._record_upper_bound(transfer.peer_id, rate, payload_size_bytes, partner, 0.0)
 
     def record_inline_rate(
         self, peer_id: int, duration_s: float, size_bytes: int, call_count: int, partner: LinkLoad
     ) -> None:
         """Note that an inline reply has taken `duration_s`, while up to `call_count` calls shared the link."""
         rate = size_bytes / max(duration_s, 1e-3), call_count
-        self._record_upper_bound(peer_id, rate, size_bytes, partner, _MIN_INLINE_DURATION_S)
+        self._record_upper_bound(peer_id, rate, size_bytes, partner, _MIN_INLINE_RECENT_S)
 
     def _record_upper_bound(
-        self, peer_id: int, rate: tuple[float, float], size_bytes: int, partner: LinkLoad, min_duration_s: float
+        self, peer_id: int, rate: tuple[float, float], size_bytes: int, partner: LinkLoad, min_recent_s: float
     ) -> None:
         """`rate` is that of one connection in bytes a second, and the number of those that shared the link."""
         clock, (bytes_per_s, partner_count) = self._clock, rate
-        if size_bytes < min_duration_s * min(bytes_per_s, self.limit or math.inf):
+        if size_bytes < _MIN_DURATION_S * min(bytes_per_s, self.limit or math.inf):
             return
-        cutoff = clock.now - _RECENT_ROUNDS * clock.period_s
+        cutoff = clock.now - max(_RECENT_ROUNDS * clock.period_s, min_recent_s)
         recent_rates = [each.bytes_per_s for each in self._deliveries if each.ended_at > cutoff]
         upper_bound = max([1.0, bytes_per_s * partner_count, *recent_rates])
         duration_s = size_bytes / upper_bound
@@ -177,10 +178,12 @@ class LinkMeter:
             is_limited = has_spare and partner.bytes_per_s >= SLOW_RATIO * upper_bound
         else:
             is_limited = duration_s >= _MIN_UNCOMPARED_ROUNDS * clock.period_s
-        if not is_limited or duration_s < min_duration_s:
+        if not is_limited:
             self._unconfirmed_count += 1
             if self._unconfirmed_count >= _MAX_UNCONFIRMED_COUNT:
                 self.remove_limit()
+            return
+        if duration_s < _MIN_DURATION_S:
             return
         is_outdated = clock.now > self.confirmed_at + _RETENTION_ROUNDS * clock.period_s
         others = [each for each in self._upper_bounds.items() if each[0] != peer_id and not is_outdated]
