@@ -8,11 +8,12 @@
 | REFINING | each refinement | FINISHED; once, REFINING |
 
 In the first two states, a late member counts as failed. Its upload may still arrive, but the sum of all uploads has the
-last member's own mask. So the aggregator cannot subtract the sum of the next attempt from it. A failure in the other
-states ends the batch, since this peer may then know the sum of its members.
+last member's own mask. So the aggregator cannot subtract the sum of the next attempt from it. In the other states
+this peer may know the sum of its members, so it only repeats a call, or ends the batch.
 """
 
 import enum
+import math
 from collections import Counter
 from collections.abc import Sequence
 from dataclasses import replace
@@ -73,7 +74,7 @@ class BatchTask:
         self._collection = collection
         self._bounds = context.get_bounds(collection)
         self._attempt_count = 0
-        self._started_at = context.clock.now
+        self._started_at, self._resume_at = context.clock.now, math.inf
         # Of each attempt that has requested uploads.
         self._batch_ids: list[int] = []
         self._calls: list[Call[CallBody]] = []
@@ -88,8 +89,8 @@ class BatchTask:
     def advance(self) -> None:
         if self._state in (_State.INVITING, _State.UPLOADING):
             self._drop_late_members()
-        else:
-            self._resume_failed_calls()
+        elif self._try_resume_calls():
+            return
         if self._state is _State.INVITING and all(call.is_finished for call in self._calls):
             self._request_masses()
         while self._state not in (_State.INVITING, _State.FINISHED):
@@ -126,14 +127,23 @@ class BatchTask:
         self._attempt_count += 1
         self._start_calls(_State.INVITING, [(each, MemberRequest(self._collection)) for each in members])
 
-    def _resume_failed_calls(self) -> None:
-        """A failure now discards all uploads, so calls that time out are repeated for as long as those took."""
-        context, now = self._context, self._context.clock.now
-        has_timed_out = now >= self._called_at + context.connections.timeouts.base_s / 2
-        if has_timed_out and now - self._state_started_at < self._state_started_at - self._started_at:
-            for index, call in enumerate(self._calls):
-                if call.state is CallState.FAILED:
-                    self._calls[index], self._called_at = context.calls.start_call(*self._bodies[index]), now
+    def _try_resume_calls(self) -> bool:
+        """Repeat the calls that have timed out, and return whether any has. Giving up would discard all uploads.
+
+        They get as long as those uploads took.
+        """
+        context, clock = self._context, self._context.clock
+        failed_indexes = [index for index, call in enumerate(self._calls) if call.state is CallState.FAILED]
+        has_timed_out = failed_indexes and clock.now >= self._called_at + context.connections.timeouts.base_s / 2
+        if not has_timed_out or clock.now - self._state_started_at >= self._state_started_at - self._started_at:
+            return False
+        # A call that starts at the time of a failure would share it.
+        self._resume_at = min(self._resume_at, clock.now + clock.retry_s)
+        if clock.is_due(self._resume_at):
+            self._called_at, self._resume_at = clock.now, math.inf
+            for index in failed_indexes:
+                self._calls[index] = context.calls.start_call(*self._bodies[index])
+        return True
 
     def _drop_late_members(self) -> None:
         """Cancel the calls that are late, unless a full batch needs them. This peer's own upload takes no time."""
