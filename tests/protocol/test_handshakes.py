@@ -2,6 +2,7 @@
 
 from pushsum.base import tuning
 from pushsum.base.contacts import Contact
+from pushsum.overlay import membership
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from tests.protocol.support import (
     create_swarm,
@@ -83,3 +84,13 @@ def test_a_punch_to_a_symmetric_nat_soon_turns_to_a_relay():
     first = next(name for name in swarm.devices if not get_connection(swarm, name, "symmetric"))
     assert connect_phones(swarm, first, "symmetric") < 2
     assert get_connection(swarm, first, "symmetric").is_relayed
+
+
+def test_the_only_public_member_of_a_large_swarm_has_few_connections(monkeypatch):
+    monkeypatch.setattr(tuning, "CROWDED_CONNECTION_COUNT", 24)
+    monkeypatch.setattr(membership, "_CONTACTS_PER_ROUND", 1)
+    swarm = create_seeded_swarm("home", 64)
+    add_phone(swarm, "host", nat_kind="none")
+    swarm.run_rounds(40)
+    assert all(get_node(swarm, name).overlay.membership.contact_count for name in swarm.devices if name != "host")
+    assert len(get_connections(swarm, "host")) <= 24

@@ -47,6 +47,10 @@ class KnownPeers:
         return Stage.JOINED if state.pending_join is None else Stage.NEW
 
     @property
+    def member_count(self) -> int:
+        return self._writer.state.replica.join_totals.member_count
+
+    @property
     def saved_contacts(self) -> SavedContacts:
         return self._writer.state.contacts
 

@@ -17,6 +17,7 @@ from pushsum.overlay.referrals import ReferralClient
 from pushsum.wire.messages import Shuffle
 
 _SHUFFLE = "shuffle"
+_FULL_VIEW_COUNT = tuning.VIEW_SIZE * 3 // 4
 # The lost addresses, followed by incompatible ones. After its own upgrade, a peer needs those to find the swarm.
 _MAX_SAVED_LOST_COUNT = 2 * tuning.VIEW_SIZE
 # A seed that has answered may since have lost its disk and its contacts, so it is dialed again after this long.
@@ -24,13 +25,20 @@ _SEED_RECHECK_ROUNDS = 360
 # A full view is stable once it has mixed for the first, and no contact has failed for the second.
 # It then gets a new partner only once in the second.
 _MIXING_ROUNDS, _STABLE_DIAL_ROUNDS = 32, 8
-# After a shuffle with a crowded peer, the next dial waits a round for each so many of its connections.
-_CROWDED_LOAD_PER_ROUND, _MAX_CROWDED_DIAL_ROUNDS = 6, 64
+# If public peers are few, all members together turn to each about this often in a round.
+_CONTACTS_PER_ROUND = 8
+# A peer with fewer connections may be cut off, and uses its contacts regardless.
+_MIN_CONNECTION_COUNT = 3
 # In a round without a dial. A shuffle in each would be a third of an idle peer's bytes.
 _STABLE_SHUFFLE_PROBABILITY = 1 / 4
 # A stable view still changes with every shuffle, and the saved contacts stay as useful as the new ones.
 _STABLE_SAVE_ROUNDS = 128
 _logger = logging.getLogger(__name__)
+
+
+def is_crowding(member_count: int, public_count: int) -> bool:
+    """Return whether `public_count` public peers would be crowded if each member were connected to one of them."""
+    return member_count > tuning.CROWDED_CONNECTION_COUNT * public_count and public_count <= _FULL_VIEW_COUNT
 
 
 class Membership(OverlayComponent):
@@ -99,9 +107,10 @@ class Membership(OverlayComponent):
         )
         clock.schedule(self._shuffle_at)
         self._view = {peer_id: (contact, age + 1) for peer_id, (contact, age) in self._view.items()}
-        if not self._is_full or self._rng.random() < tuning.LOST_RETRY_PROBABILITY:
+        may_contact = self._draw_turn()
+        if may_contact and (not self._is_full or self._rng.random() < tuning.LOST_RETRY_PROBABILITY):
             self._retry_addresses(2)
-        if self._view and clock.now >= self._dial_at and not self._connections.is_congested:
+        if may_contact and self._view and clock.now >= self._dial_at and not self._connections.is_congested:
             contact, _ = max(self._view.values(), key=lambda entry: entry[1])
             self._view[contact.peer_id] = (contact, 0)
             if self._connections.get_by_peer_id(contact.peer_id) is None:
@@ -137,10 +146,6 @@ class Membership(OverlayComponent):
                 if len(self._view) < tuning.VIEW_SIZE or contact.peer_id in self._view:
                     self._view[contact.peer_id] = (contact, 0)
                     self._save()
-        if address in self._dialed and connection.is_crowded and not self._is_full:
-            # Most peers may know only this one, so together they must dial it at a rate that it can bear.
-            round_count = min(connection.load % tuning.FULL_LOAD / _CROWDED_LOAD_PER_ROUND, _MAX_CROWDED_DIAL_ROUNDS)
-            self._dial_at = max(self._dial_at, self._clock.now + round_count * self._clock.period_s)
         if was_lost or address in self._dialed:
             self._dialed.discard(address)
             self._send_shuffle(connection, is_reconnect=was_lost)
@@ -202,11 +207,18 @@ class Membership(OverlayComponent):
 
     @property
     def _is_full(self) -> bool:
-        return len(self._view) > tuning.VIEW_SIZE * 3 // 4
+        return len(self._view) > _FULL_VIEW_COUNT
 
     @property
     def _is_stable(self) -> bool:
         return self._is_full and self._clock.now >= self._stable_at
+
+    def _draw_turn(self) -> bool:
+        """Return whether to use the view and the lost addresses in this round. All members may have the same few."""
+        member_count, address_count = self._local.member_count, max(1, len(self._view) + len(self._lost))
+        if not is_crowding(member_count, address_count) or len(self._connections) < _MIN_CONNECTION_COUNT:
+            return True
+        return self._rng.random() * member_count < _CONTACTS_PER_ROUND * address_count
 
     def _is_untried(self, address: str) -> bool:
         return not (self._connections.dials.get_outcome(address) or self._connections.dials.get(address))

@@ -58,11 +58,7 @@ class Reachability(OverlayComponent):
         elif connection.dialed_address is not None and hello.observed_address is not None:
             self._observe_own_address(connection, hello.observed_address)
             current = self._rendezvous
-            if (
-                current is not None
-                and hello.addresses.public
-                and tuning.RENDEZVOUS_LOAD_RATIO * connection.load + tuning.VIEW_SIZE < current.load
-            ):
+            if current is not None and hello.addresses.public and _is_better_rendezvous(connection, current):
                 self._set_rendezvous(connection)
 
     def handle_probe(self, connection: Connection, hello: PeerHello) -> None:
@@ -121,8 +117,9 @@ class Reachability(OverlayComponent):
                 clock.schedule(self._keepalive_at)
                 connections.send_keepalive(connection)
         elif dialed := self._list_dialed():
+            saved_address = self._membership.rendezvous
             self._set_rendezvous(
-                min(dialed, key=lambda each: (each.dialed_address != self._membership.rendezvous, each.load))
+                min(dialed, key=lambda each: (each.dialed_address != saved_address, each.is_crowded, each.load))
             )
         elif clock.is_due(self._rendezvous_dial_at):
             self._rendezvous, self._rendezvous_dial_at = None, clock.now + connections.timeouts.failure_s
@@ -176,3 +173,12 @@ class Reachability(OverlayComponent):
         self._connections.announce_addresses(replace(self._connections.addresses, rendezvous=connection.dialed_address))
         if connection.addresses.alternate is not None:
             self._connections.probe(connection.addresses.alternate, from_punch_port=True)
+
+
+def _is_better_rendezvous(candidate: Connection, current: Connection) -> bool:
+    """A dedicated seed bears far more connections than a member, so a member relieves one only while it has few."""
+    if candidate.is_seed and current.is_crowded:
+        return True
+    if current.is_seed and not candidate.is_seed and 2 * candidate.load > tuning.CROWDED_CONNECTION_COUNT:
+        return False
+    return tuning.RENDEZVOUS_LOAD_RATIO * candidate.load + tuning.VIEW_SIZE < current.load

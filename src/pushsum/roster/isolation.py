@@ -21,6 +21,8 @@ class Isolation:
         self._neighbors = neighbors
         # The joins of the neighbors whose last report said that they were stopping.
         self._stopped_ids = BoundedDict[JoinId, None](_MAX_STOPPED_COUNT)
+        # By peer id. Each batch needs those of all neighbors, and a search of the map of joins is slow.
+        self._join_ids = BoundedDict[int, JoinId](_MAX_STOPPED_COUNT)
         self._search_started_at: float | None = None
         self.is_searching = False
 
@@ -37,7 +39,7 @@ class Isolation:
         )
         for neighbor in () if has_only_steps else reporting:
             is_stopping = neighbor.capability is Capability.UNAVAILABLE
-            join_id = state.joins.find_join_id(neighbor.contact.peer_id) if is_stopping or self._stopped_ids else None
+            join_id = self._find_join_id(neighbor.contact.peer_id) if is_stopping or self._stopped_ids else None
             if join_id is not None and is_stopping:
                 self._stopped_ids.put(join_id, None)
             elif join_id is not None:
@@ -58,6 +60,13 @@ class Isolation:
         self.is_searching = started_at is None or not clock.is_due(
             max(started_at + _MIN_SEARCH_ROUNDS * clock.period_s, departed_at)
         )
+
+    def _find_join_id(self, peer_id: int) -> JoinId | None:
+        if (join_id := self._join_ids.get(peer_id)) is None:
+            join_id = self._context.state.joins.find_join_id(peer_id)
+            if join_id is not None:
+                self._join_ids.put(peer_id, join_id)
+        return join_id
 
     def _knows_most_weight(self) -> bool:
         state = self._context.state

@@ -13,6 +13,7 @@ from pushsum.accounts.version import Version
 from pushsum.base.contacts import Contact
 from pushsum.base.limits import BoundedDict
 from pushsum.overlay.connections import Connection
+from pushsum.overlay.membership import is_crowding
 from pushsum.roster.context import Context
 from pushsum.roster.renewals import ReportLog
 from pushsum.wire.messages.collections import Capability
@@ -218,6 +219,10 @@ class Neighbors:
         contacts = [each.contact for each in connections if not each.is_relayed]
         if connections.has_handshake_budget or not self.linked:
             contacts = [*self._samples.values(), *self._list_contacts(), *contacts]
+        # Every peer knows the public ones, if those are few.
+        public_count = len({each.peer_id for each in contacts if each.address})
+        if self.linked and is_crowding(context.state.join_totals.member_count, public_count):
+            contacts = [each for each in contacts if not each.address] or contacts
         excluded_ids = {context.state.peer_id, *self._partners}
         candidates = list({each.peer_id: each for each in contacts if each.peer_id not in excluded_ids}.values())
         candidates = [each for each in candidates if not self._is_crowded(each.peer_id)] or candidates

@@ -43,6 +43,7 @@ class _LocalSeed:
     schema: TensorSchema = field(default_factory=lambda: _EMPTY_SCHEMA)
     generation_number: int = 0
     stage: Stage = Stage.NEW
+    member_count: int = 0
     saved_contacts: SavedContacts = field(default_factory=SavedContacts)
 
     def save_contacts(self, contacts: SavedContacts) -> None:
