@@ -30,9 +30,17 @@ The 21,618 failed dials of the run with 2,000 match the retries of its only publ
 | A search asked the rendezvous only once four random neighbors had answered. After a tenth has gone silent, that is a wait of 2.7 s in a third of all searches. | Once most have answered, the rest get as long again. | 3.3 s to under 1.5 s in the test. |
 | A punch with a symmetric NAT ran for 2.7 s before the tunnel. | An introduction says that an end is symmetric, and the punch gets a third. | With 14% such phones, a route's p90 fell from 3.3 s to 1.6 s. |
 | Most punches in a large swarm dialed the other end's seed, which thus got a handshake for each. | The initiator's seed passes the request on. | No dial. It does not show at 160 peers, where a neighbor is usually connected to both. |
-| Every phone shuffled with the only public peer once in 4 rounds. | After a shuffle with a crowded peer, the next waits a round for each 6 of its connections. | Not measured by itself. |
 
 A request through two seeds has no LAN address, so two phones behind one router that lacks hairpinning get a tunnel first, and punch at its review.
 If the other end has left its seed, the request gets no answer, and the old search follows after 2.7 s.
+
+## A lone public member
+
+A first fix delayed the next dial after a shuffle with a crowded peer. A run of 2,000 real peers showed that this was wrong: its only public peer stayed at its limit of 768 connections, and used 1.2 to 2.4 s of CPU a round.
+A phone that was *connected* to it shuffled with it in every round, so the connection was never idle. Those that it refused retried in every round.
+
+If there are over 96 members for each public peer that a phone knows, it now uses its view and its lost addresses with a probability that gives each about 8 contacts a round from the whole swarm. One success heals a partition,
+and a phone with fewer than three connections is exempt. Such a peer is also no random partner, and replaces a seed as a rendezvous only up to 48 connections.
+With 400 simulated phones, its connections fell from 385 to 139. Sleeping members count too, so at night the rate is lower.
 
 **What remains.** A lone public member is still the preferred relay of all phones that cannot punch. With 14% of those, it had about 380 sockets, tunnels included.

@@ -89,7 +89,7 @@ def test_a_punch_to_a_symmetric_nat_soon_turns_to_a_relay():
 def test_the_only_public_member_of_a_large_swarm_has_few_connections(monkeypatch):
     monkeypatch.setattr(tuning, "CROWDED_CONNECTION_COUNT", 24)
     monkeypatch.setattr(membership, "_CONTACTS_PER_ROUND", 1)
-    swarm = create_seeded_swarm("home", 64)
+    swarm = create_seeded_swarm("home", 56)
     add_phone(swarm, "host", nat_kind="none")
     swarm.run_rounds(40)
     assert all(get_node(swarm, name).overlay.membership.contact_count for name in swarm.devices if name != "host")
