@@ -35,6 +35,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Failover time](failover-time.md) | How soon is a dead or slow owner replaced? |
 | | [Fleet scale](fleet-scale.md) | What grows with the number of peers? |
 | | [The owner's load](owner-load.md) | What do the offers of 20,000 trainers cost an owner? |
+| | [Block drafts](block-drafts.md) | How does a round avoid waiting for its slowest peer, without a second block? |
 | | [Mass start](mass-start.md) | What breaks when thousands of peers start at once? |
 | | [Slow links](slow-links.md) | How does a peer tell its own slow link from its partner's? |
 | | [Pairs on slow links](pairs-on-slow-links.md) | How does a step count whole in pairs, and why is there no fallback? |
