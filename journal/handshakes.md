@@ -18,6 +18,9 @@ All figures below are from the simulator, with 160 trainers, five dedicated seed
 
 A seed's load and the interval limit each other, so its connections grow with the square root of the public peers, and then linearly: by that rule, 250 at 20,000. A lone public host still visits every 2 rounds, so the seeds always know it.
 
+**The start.** With 20,000 real peers that started within 80 s, each seed made 24,000 handshakes at up to 300 a second, and opening took 6.3 s at the median. Every peer dialed all five seeds, and one dialed back.
+A peer now dials three, and leaves the others to its visits once it has found the swarm. That should be four handshakes for six, and has not been run at that size. Afterwards, one of that run's seeds fell to 157 connections.
+
 **Rejected: a longer idle timeout** of 12 rounds for connections that have carried a call. The "after" column has it. It saved 3% of the calls' dials, and behind NAT 15% of the punches, but raised the mean number of connections from 23 to 34.
 With 8 stripes that approaches the 96 at which a peer is avoided.
 
@@ -41,6 +44,6 @@ A phone that was *connected* to it shuffled with it in every round, so the conne
 
 If there are over 96 members for each public peer that a phone knows, it now uses its view and its lost addresses with a probability that gives each about 8 contacts a round from the whole swarm. One success heals a partition,
 and a phone with fewer than three connections is exempt. Such a peer is also no random partner, and replaces a seed as a rendezvous only up to 48 connections.
-With 400 simulated phones, its connections fell from 385 to 139. Sleeping members count too, so at night the rate is lower.
+With 400 simulated phones, its connections fell from 385 to 139, and to 115 nine rounds later. Sleeping members count too, so at night the rate is lower.
 
 **What remains.** A lone public member is still the preferred relay of all phones that cannot punch. With 14% of those, it had about 380 sockets, tunnels included.

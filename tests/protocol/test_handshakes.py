@@ -94,3 +94,21 @@ def test_the_only_public_member_of_a_large_swarm_has_few_connections(monkeypatch
     swarm.run_rounds(40)
     assert all(get_node(swarm, name).overlay.membership.contact_count for name in swarm.devices if name != "host")
     assert len(get_connections(swarm, "host")) <= 24
+
+
+def test_a_new_peer_dials_three_of_five_seeds_and_visits_the_others_later():
+    swarm, seeds = create_swarm("", marker_count=64, stripe_count=1), [f"seed{index}" for index in range(5)]
+    for index, name in enumerate(seeds):
+        swarm.add_seed(name, seeds[:index])
+    for index in range(12):
+        add_phone(swarm, f"phone{index}", seeds=seeds)
+    wait_for_convergence(swarm)
+    names, addresses = [f"new{index}" for index in range(8)], [f"{name}:7400" for name in seeds]
+    for name in names:
+        add_phone(swarm, name, seeds=seeds)
+    swarm.run_rounds(3)
+    assert all(swarm.devices[name].get_estimate().is_current for name in names)
+    outcomes = [get_connections(swarm, name).dials.get_outcome(each) for name in names for each in addresses]
+    assert sum(each is not None for each in outcomes) / len(names) < 4
+    swarm.run_rounds(200)
+    assert all(map(get_node(swarm, "new0").overlay.membership.referrals.is_dedicated_seed, addresses))

@@ -20,6 +20,8 @@ _SHUFFLE = "shuffle"
 _FULL_VIEW_COUNT = tuning.VIEW_SIZE * 3 // 4
 # The lost addresses, followed by incompatible ones. After its own upgrade, a peer needs those to find the swarm.
 _MAX_SAVED_LOST_COUNT = 2 * tuning.VIEW_SIZE
+# The seeds that are dialed at one time. All peers share them, and one that answers suffices.
+_MAX_SEED_DIAL_COUNT = 3
 # A seed that has answered may since have lost its disk and its contacts, so it is dialed again after this long.
 _SEED_RECHECK_ROUNDS = 360
 # A full view is stable once it has mixed for the first, and no contact has failed for the second.
@@ -257,8 +259,13 @@ class Membership(OverlayComponent):
             if (seed in self._failed_seeds or self._seed_answered_at.get(seed, -math.inf) < cutoff or not self._is_full)
             and self._get_answerer(seed) not in self._view
             and not self.referrals.is_dedicated_seed(seed)
+            # The visits reach those in time.
+            and not (self.referrals.has_found_swarm and self._is_untried(seed))
         ]
-        for _ in range(min(count, len(seeds))):
+        dial_count = sum(self._connections.dials.get(each) is not None for each in self.seeds)
+        # Dials that are under way count, if the next seed can be a further one.
+        max_count = _MAX_SEED_DIAL_COUNT - dial_count * (len(self.seeds) > _MAX_SEED_DIAL_COUNT)
+        for _ in range(min(count, len(seeds), max_count)):
             self._seed_index += 1
             self._shuffle_with(seeds[self._seed_index % len(seeds)])
 

@@ -58,6 +58,11 @@ class ReferralClient(OverlayComponent):
         """The greatest stage that a seed has stated."""
         return max((referrals.stage for referrals, _ in self._answers.values()), default=Stage.NEW)
 
+    @property
+    def has_found_swarm(self) -> bool:
+        """Whether a dedicated seed has stated that the swarm has members, and this peer is connected to enough."""
+        return self.swarm_stage > Stage.NEW and len(self._connections) >= _MIN_CONNECTION_COUNT
+
     def is_dedicated_seed(self, address: str) -> bool:
         return address in self._answers
 
@@ -94,7 +99,7 @@ class ReferralClient(OverlayComponent):
 
     def visit_next_seed(self) -> None:
         """Connect to one more peer, which the next dedicated seed names."""
-        if addresses := list(self._answers):
+        if addresses := self._list_visited_addresses():
             self._visited_at, self._jitter = self._clock.now, self._rng.uniform(0.5, 1.5)
             self._seed_index += 1
             self._visit_seed(addresses[self._seed_index % len(addresses)])
@@ -120,9 +125,14 @@ class ReferralClient(OverlayComponent):
             round_count = min(factor * _SPARSE_VISIT_ROUNDS, _MAX_PUBLIC_VISIT_ROUNDS)
         if clock.is_due(self._visited_at + self._jitter * round_count * clock.period_s):
             self.visit_next_seed()
-            for address in self._answers if may_found else ():
+            for address in self._list_visited_addresses() if may_found else ():
                 self._visit_seed(address)
             clock.schedule(clock.now + _ISOLATED_VISIT_ROUNDS * clock.period_s)
+
+    def _list_visited_addresses(self) -> list[str]:
+        """Return the dedicated seeds, and if there are any, the seeds that have yet to be dialed."""
+        untried = (each for each in self._seeds if self._connections.dials.get_outcome(each) is None)
+        return list(dict.fromkeys([*self._answers, *untried])) if self._answers else []
 
     def _is_recent(self, time: float) -> bool:
         return self._clock.now - time <= _LIFETIME_ROUNDS * self._clock.period_s
