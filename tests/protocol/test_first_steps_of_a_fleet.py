@@ -7,7 +7,7 @@ from pushsum.accounts.joins import JoinMap
 from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.reports import JoinList, JoinsRequest
-from tests.protocol.faults import expect_failure, record_messages
+from tests.protocol.faults import record_messages
 from tests.protocol.support import FixedWorkload, create_swarm, get_node, submit_update, sum_counter
 
 NAMES = [f"p{index}" for index in range(MIN_PRIVATE_MEMBER_COUNT)]
@@ -54,9 +54,7 @@ def test_a_newcomer_that_lacks_the_joins_counts_the_authors(swarm):
     assert get_node(swarm, NAMES[0]).engine._stripes[0].step_author.needs_full_batch
 
 
-@pytest.mark.parametrize(
-    "last_value", [1.0, pytest.param(0.0, marks=expect_failure("P620: a step of zeros counts towards a full batch"))]
-)
+@pytest.mark.parametrize("last_value", [1.0, 0.0])
 def test_a_step_is_not_added_to_only_six_other_changes(last_value):
     swarm = create_swarm(NAMES, workload=FixedWorkload({"w": np.zeros(128)}), stripe_count=1)
     swarm.run_rounds(8)

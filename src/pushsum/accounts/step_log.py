@@ -63,6 +63,8 @@ class StepEntry:
     has_remainder: bool = False
     # The newest base that it can have. `base` is the oldest, if its author has announced several.
     last_base_step_count: int = 0
+    # Whether the step is 0 in every stripe.
+    is_zero: bool = False
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""

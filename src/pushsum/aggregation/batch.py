@@ -197,8 +197,7 @@ class BatchTask:
     def _request_masses(self) -> None:
         context, (ring, batch_format) = self._context, self._form_ring()
         update_count = sum(reply.has_update for _, reply in ring)
-        is_too_small = self._collection.kind.needs_full_batch and update_count < context.settings.min_aggregation_count
-        if not ring or is_too_small:
+        if not ring:
             self._finish(Sum())
             return
         self._members = []
@@ -230,6 +229,9 @@ class BatchTask:
         if settings.small_batch_policy == "hold" and self._collection.kind.needs_full_batch:
             # The others would refuse their MassRequest, and each refusal can cost the batch an attempt.
             ring = _select_hidden_members(ring, settings.min_aggregation_count)
+        is_small = sum(reply.has_update for _, reply in ring) < settings.min_aggregation_count
+        if self._collection.kind.needs_full_batch and is_small:
+            ring = [member for member in ring if not member[1].has_update]
         if settings.upload_mode != "masked" or len(ring) < 2:
             return ring, None
         if (batch_format := self._plan_masks(ring)) is None:

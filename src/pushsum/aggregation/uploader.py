@@ -110,7 +110,7 @@ class Uploader:
         is_full = body.masks is not None and body.update_count >= context.settings.min_aggregation_count
         is_hidden = is_full and body.segment_update_count >= context.settings.min_aggregation_count
         may_upload = is_hidden if context.settings.small_batch_policy == "hold" else is_full
-        if (upload.kind.needs_full_batch and not may_upload) or not upload.commit():
+        if (upload.kind.needs_full_batch and upload.has_update and not may_upload) or not upload.commit():
             request.refuse()
             return False
         if body.masks is None:

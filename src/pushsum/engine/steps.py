@@ -167,6 +167,7 @@ class Steps:
                 upload_rms[tensors],
                 replace(base, step_count=step_count),
                 has_remainder,
+                is_zero=not peaks.any(),
             )
         self._activity.record_step(context, next_weight)
         self._saved_times.put(update_index, context.clock.now)

@@ -126,6 +126,8 @@ class StepAuthor:
         upload_rms: tuple[float, ...],
         base: StepBase,
         has_remainder: bool,
+        *,
+        is_zero: bool,
     ) -> None:
         """Log `mass`. `rms` and `peaks` are those of each segment's whole tensor. `upload_rms` is `StepEntry.rms`."""
         context, index, bounds = self._context, self._stripe.index, self._stripe.bounds
@@ -157,6 +159,7 @@ class StepAuthor:
             base=base,
             has_remainder=has_remainder,
             last_base_step_count=self._activity.get_last_base(context, index),
+            is_zero=is_zero,
         )
         context.save_record(StepSaved(index, entry))
         self._unsent_indexes = indexes
@@ -213,7 +216,10 @@ class StepAuthor:
         # In pairs, the upload can be the rest of a step.
         mass = terms[0].compute_mass()
         commit = partial(self._commit_upload, entries, collection.kind.projection, self.log.remainder)
-        upload = Upload(kind, header, mass, True, commit, terms, updated, extent, integers if part.is_whole else None)
+        # Zeros hide no other step, and need no batch to hide them.
+        has_update = not all(each.is_zero for each in entries) or len(self.log.remainder) > 0
+        integers = integers if part.is_whole else None
+        upload = Upload(kind, header, mass, has_update, commit, terms, updated, extent, integers)
         return replace(
             upload,
             record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
