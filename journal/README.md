@@ -34,6 +34,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Catching up](catching-up.md) | What does a phone download, write and hold? |
 | | [Failover time](failover-time.md) | How soon is a dead or slow owner replaced? |
 | | [Fleet scale](fleet-scale.md) | What grows with the number of peers? |
+| | [Full-size steps](full-size-steps.md) | Where does the cycle of a step with 5M parameters go? |
 | | [The owner's load](owner-load.md) | What do the offers of 20,000 trainers cost an owner? |
 | | [Block drafts](block-drafts.md) | How does a round avoid waiting for its slowest peer, without a second block? |
 | | [Mass start](mass-start.md) | What breaks when thousands of peers start at once? |
