@@ -20,7 +20,7 @@ from pushsum.accounts.step_log import SparseUpload, StepEntry, StepLog
 from pushsum.accounts.sums import compact_mass, create_zero_mass, decode_mass
 from pushsum.base.arrays import Array, Bounds
 from pushsum.compression.projection import Projection, Projector
-from pushsum.compression.rows import ROW_SIZE, RowLayout, find_changed_rows
+from pushsum.compression.rows import RowLayout, find_changed_rows
 from pushsum.tensors.arithmetic import round_to_float32
 
 # After this many blocks without a new step, the remainder is of a model that others have changed, and is dropped.
@@ -28,6 +28,8 @@ MAX_REMAINDER_AGE_BLOCKS = 64
 # Once the divisor falls, a remainder moves the model at most this many times as far as it would have in its own blocks.
 MAX_REMAINDER_GAIN = 1.5
 _MAX_SPARSE_UPLOAD_COUNT = 32
+# The bounds of stripes and tensors cut rows. A block changes some of this many values of any row that it has.
+_MIN_NOISY_ROW_SIZE = 8
 # Another trainer's steps can keep every block from being sparse. After this many steps, the next takes the remainder.
 _MAX_STEPS_SINCE_SPARSE_BLOCK = 8
 
@@ -117,11 +119,11 @@ def keep_branch_rows(
 def find_changed_mask(layout: RowLayout, previous: Branch | None, values: Array) -> Array | None:
     """Return whether a block between `previous` and `values` may have had each value, or None without `previous`.
 
-    The rounding noise of a rotation changes each row that a block has, except perhaps a short one.
+    The rounding noise of a rotation changes each row that a block has, except perhaps one of a few values.
     """
     if previous is None:
         return None
-    is_kept = np.repeat(layout.is_compressible, np.diff(layout.bounds)) & (layout.sizes == ROW_SIZE)
+    is_kept = np.repeat(layout.is_compressible, np.diff(layout.bounds)) & (layout.sizes >= _MIN_NOISY_ROW_SIZE)
     return np.repeat(find_changed_rows(layout, values != previous.values) | ~is_kept, layout.sizes)
 
 
