@@ -116,6 +116,25 @@ def test_a_copy_of_an_unshared_join_adds_no_weight(has_generation_file):
 
 
 @pytest.mark.parametrize("keeps_identity", [False, True])
+def test_the_updates_of_a_peer_without_seeds_count_once_if_an_earlier_backup_has_joined_first(keeps_identity):
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
+    swarm.add_host("lone", [])
+    lone, backups = add_peer(swarm, "lone", 7.0, weight=3.0), []
+    for _ in range(2):
+        swarm.submit_update("lone", {"w": np.ones(8)})
+        swarm.run_rounds(4)
+        backups.append(swarm.take_backup("lone"))
+    config = replace(lone.config, seeds=(swarm.devices["a"].config.address,))
+    for backup, keeps, expected in zip(backups, (keeps_identity, True), (2.5, 3), strict=True):
+        restored = swarm.restore_backup(backup, "lone", keeps_identity=keeps)
+        restored.config = config
+        restored.start()
+        swarm.run_rounds(20)
+        assert get_value(swarm, "a") == pytest.approx(expected, rel=1e-3)
+
+
+@pytest.mark.parametrize("keeps_identity", [False, True])
 def test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_the_trained_swarm_too(keeps_identity):
     swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
     swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)

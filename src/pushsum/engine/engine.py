@@ -86,6 +86,8 @@ class _FirstContact(enum.Enum):
     OPEN = enum.auto()
     # That first report was of a trained swarm, and it has still answered no such request.
     TRAINED = enum.auto()
+    # The same, but its sender had an update of this peer, which only a copy of this directory can have sent.
+    COPIED = enum.auto()
     PAST = enum.auto()
 
 
@@ -308,9 +310,12 @@ class Engine:
         Only its weight would count there, and dilute the updates. The second value has its `update_count` updates.
         The caller must pass both to `repeat_join` of a new engine.
         """
-        if self._first_contact is not _FirstContact.TRAINED:
+        if (contact := self._first_contact) not in (_FirstContact.TRAINED, _FirstContact.COPIED):
             return None
         self._first_contact = _FirstContact.PAST
+        # The copy may have published only the first updates, which cannot be removed from one entry with all of them.
+        if contact is _FirstContact.COPIED and update_count > 1:
+            return None
         state = self._context.state
         if self.has_trained or not any(each.by_id for each in state.accounts):
             return None
@@ -431,7 +436,8 @@ class Engine:
         match message:
             case NeighborReport() if self._first_contact is _FirstContact.OPEN and message.stripes:
                 has_trained = any(each.version.heads for each in message.stripes)
-                self._first_contact = _FirstContact.TRAINED if has_trained else _FirstContact.PAST
+                trained = _FirstContact.COPIED if message.has_receiver_update else _FirstContact.TRAINED
+                self._first_contact = trained if has_trained else _FirstContact.PAST
                 self._reporter.handle_report(connection, message)
             case NeighborReport():
                 return self._reporter.handle_report(connection, message)

@@ -172,12 +172,16 @@ class Reporter:
             is_partner: bool,
             changed: Sequence[ReplicaReport],
             punch_candidates: tuple[Contact, ...] = (),
+            *,
+            is_first: bool = True,
         ) -> NeighborReport:
             key = is_partner, *(each.stripe_index for each in changed)
             if changed is stripes or (report := partial_reports.get(key)) is None:
                 sample = self._neighbors.draw_sample() if changed is stripes else None
                 header = clock.swarm_time, is_partner, profile, round(context.uptime_s, 1), joins_digest
                 report = partial_reports[key] = NeighborReport(*header, tuple(changed), sample, punch_candidates)
+            if is_first and self._has_update(connection.contact.peer_id):
+                report = replace(report, has_receiver_update=True)
             context.connections.send(connection, report)
             return report
 
@@ -200,13 +204,17 @@ class Reporter:
                 if is_due or len(changed) == len(stripes) or clock.now >= reported.complete_at:
                     changed, reported.complete_at = stripes, clock.now + _IDLE_REPORT_ROUNDS * clock.period_s
                 self._record_sent(reported, changed, is_periodic=changed is stripes)
-                reported.profile, reported.is_partner = profile, is_partner
+                is_first, reported.profile, reported.is_partner = reported.profile is None, profile, is_partner
                 punch_candidates = self._neighbors.draw_punch_candidates(neighbor) if changed is stripes else ()
-                report = send_report(neighbor.connection, is_partner, changed, punch_candidates)
+                report = send_report(neighbor.connection, is_partner, changed, punch_candidates, is_first=is_first)
                 reported.log.record_report(report, len(stripes))
             clock.schedule(min(reported.repeat_at + clock.period_s, self._renew_at))
         for connection in self._take_probed_connections():
             send_report(connection, False, stripes)
+
+    def _has_update(self, author_id: int) -> bool:
+        """The label 0 is that of the join."""
+        return any(each.accounts.total.manifest.get_stop(author_id) > 1 for each in self._replicas)
 
     def _update_routes(self, profile: Profile) -> list[OwnerRoute | None]:
         clock, routes = self._context.clock, [each.route for each in self._trackers]

@@ -95,6 +95,8 @@ class NeighborReport:
     sample: Contact | None
     # Random neighbors of the sender behind NAT, for a receiver that has yet to punch to any peer.
     punch_candidates: Annotated[tuple[Contact, ...], MaxLength(2)] = ()
+    # In a first report or a probe, whether the sender's accounts have an update with the receiver's peer id.
+    has_receiver_update: bool = False
 
 
 @dataclass(frozen=True, slots=True)

@@ -1,0 +1,17 @@
+# W700: a lone peer's update counted twice if its backup had joined first (mostly fixed)
+
+**Found by.** An independent tester (a language model), on real processes. The fix of [W325](W325-join-without-seeds.md) caused it.
+
+**Symptom.** A peer without seeds saved three plain updates in one run, and its directory was copied after the first. The copy reached a trained swarm, and then the original did. The first update counted twice, with a final receipt.
+
+**Cause.** The original dropped its accounts, and added all its updates again as one entry. The swarm had a part of that entry's labels, which is the sign of a restored disk. So the peer took a new id, and sent the whole entry under new labels.
+
+**Fix.** A first report says whether its sender's accounts have an update of the receiver. A lone peer with several updates then keeps its accounts, which replace the copy's.
+
+**Rejected.** The sender's map of joins as that sign. The lone peer's own join can arrive before the first report, so peers without a copy diluted the swarm again.
+
+**Still open.** The original's first contact lacks the copy's update, because the two join within about a round of each other, or on two sides of a partition. That is a limit of [L3](L3-copied-disks.md).
+
+**Test.** `test_the_updates_of_a_peer_without_seeds_count_once_if_an_earlier_backup_has_joined_first` in `tests/engine/test_generation_joins.py`.
+
+**Cost.** One field in each report, and one search of each stripe's manifest for a first report or a probe.
