@@ -7,13 +7,14 @@ average took 89 s, of which [46 were those two waits](where-the-time-goes.md). G
 
 ## Figures
 
-All are simulated, one run for each seed. "Before" is the commit before this design. "After" also has other changes of the following half hour, so no row isolates one rule.
+All are simulated, one run for each seed. "Before" is the commit before this design. "After" also has other changes made since, so no row isolates one rule.
 
 | Workload | Before | After |
 |---|---|---|
 | 1,000 trainers, 10% slow, 5 stop in each round: steps a fast peer and round; p50 and p99 rounds; kB a peer and round | 0.87; 0.95 and 1.55; 323 | 1.00; 0.90 and 1.15; 279 |
 | 600 trainers, 10% slow links, 5 go offline in each round | 0.82; 1.30 and 2.30; 455 | 0.98; 0.90 and 1.75; 553 |
 | The same, but a tenth go offline at once, between two collections | 0.99; 0.80 and 2.10; 523 | 0.95; 1.05 and 2.10; 552 |
+| 400 trainers, 10% slow, of which a tenth go offline just after a collection has started | 0.79; 1.15 and 2.90; 260 | 0.93; 0.70 and 1.75; 281 |
 | The reference average at 200 peers with 30 s rounds, if 3% are starved and save up to 16 s late: seconds; MB; blocks | 49.0, 46.5 and 51.5; 12.95, 13.08 and 13.47; 8 | 37.5, 34.0 and 37.5; 12.99, 13.11 and 13.52; 8 |
 | `suspend` among 80 peers with plain updates, of which two vanish in each round: median and longest of 30, in rounds | 3.5 and 10.0 | 1.5 and 3.0 |
 
@@ -50,4 +51,4 @@ A dropped subtree is retried by other aggregators. **What remains:** a parent or
 ## Not done
 
 - **The pacing of small plain blocks stays,** from 64 members, which include sleeping phones. No peer knows how many others are awake but idle, and without the rule a trickle of updates costs four times the blocks.
-- **Full links gain nothing (H1, H3).** If one batch takes 7 rounds of its aggregator's link, `suspend` takes 8 to 20 rounds, and took 6 to 22. Of 400 seeds of the fault search, one missed its deadline on slow links.
+- **Full links gain nothing (H1, H3).** If one batch takes 7 rounds of its aggregator's link, `suspend` takes 8 to 20 rounds, and took 6 to 22. Of 700 seeds of the fault search, two missed a deadline on slow links (541067 and 542120).
