@@ -2,6 +2,7 @@
 
 import pytest
 
+from pushsum.testing.simulator.fault_search import run_seed
 from tests.protocol.support import add_peer, create_swarm
 
 
@@ -20,3 +21,9 @@ def test_peers_that_stall_in_turn_make_fewer_handshakes_than_there_are_peers():
         for name in names:
             swarm.devices[name].resume()
     assert sum(host.counters["handshakes"] for host in swarm.network.hosts.values()) < len(swarm.devices)
+
+
+@pytest.mark.xfail(reason="H1", strict=False, raises=AssertionError)
+def test_slow_trainers_converge_through_one_slow_public_peer():
+    """It is not strict, since any change of the protocol alters what a seed does."""
+    assert run_seed(580260).failures == {}
