@@ -33,6 +33,19 @@ Simulated: 24 trainers with 1M uncompressed parameters, whose bytes are about th
 
 Each slow link was classified within 4 rounds, and no fast one. Measuring alone cannot free a batch that already has the slow member. With three slow trainers, a fast peer's step cost 6.5 MB instead of 5.0, since their batches are further blocks.
 
+Real processes: trainers on three cores of a busy machine, with 10 s rounds and no added delay. Three cores cannot run 5M parameters, so most rows have a smaller model on slower links.
+Each figure is one run of 14 or 16 rounds, and gives a fast peer's steps a round.
+
+| Peers, parameters, fast link | Slow links | Before | After |
+|---|---|---|---|
+| 24, 262,144, 4 Mbit/s | None | Not run | 1.00 |
+| The same | 3 at a tenth | 0.50 | 0.93, 0.94 |
+| 24, 2.1M, 10 Mbit/s | 3 at a tenth | Not run | 1.00; and 0.70 while other swarms shared its cores |
+| 40, 32,768, 20 Mbit/s | 4 at a tenth | Not run | 1.00, also for the slow ones |
+
+No fast peer was a leaf in any of about 3,900 samples. With 2.1M parameters, the model moved 1.6% and 2.8% further than the receipts said, which we did not trace. One peer on 64 kbit/s left no record in either version, and both made 1.00 beside it.
+If such a peer saves its first step together with ten fast ones, theirs are published after 2.3 rounds.
+
 ## Sources
 
 A download is reviewed every quarter of a round, and moves if its source is three times slower than the peer's own part of its link. A fast peer waits up to a round for a fast source that is busy.
