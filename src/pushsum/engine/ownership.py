@@ -273,6 +273,11 @@ class Ownership:
             # A restored disk may own the account only at an old height.
             is_behind = self._replica.accounts.heights[route.heartbeat.account_id] < route.heartbeat.height
             account_id = None if is_behind else route.heartbeat.account_id
+            owner, context = route.heartbeat.owner, self._context
+            if owner.peer_id == context.state.peer_id and owner.incarnation != context.incarnation:
+                # This peer resumes the role of its last run without a failover, and has lost that run's table.
+                weight = route.heartbeat.training_weight
+                self._trainers.reserve_lost_weight(weight, route.sent_at, self._replica.progress)
         if self.term is not None and self.term.account_id != account_id:
             for collector in self.term.collectors:
                 collector.cancel()

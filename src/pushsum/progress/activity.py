@@ -35,12 +35,21 @@ class _Start:
     # `Progress.step_count` of each stripe.
     step_counts: tuple[int, ...]
     weight: float
+    # The least that has been announced since, which a block has reserved even if it preceded a later announcement.
+    min_weight: float = field(compare=False)
 
     def change_weight(self, state: ReplicaState, weight: float) -> "_Start":
         """Once a block may have a step from this base, it has reserved no more than the former weight."""
         pairs = zip(state.progress, self.step_counts, strict=True)
         is_reserved = any(find_first_cohort(progress.cohorts, step_count) for progress, step_count in pairs)
-        return replace(self, weight=min(self.weight, weight) if is_reserved else weight)
+        min_weight = min(self.min_weight, weight)
+        return replace(self, weight=min(self.weight, weight) if is_reserved else weight, min_weight=min_weight)
+
+    def create_base(self, state: ReplicaState, stripe_index: int) -> StepBase:
+        """A first block that this peer lacks may have preceded a rise of `weight`. The owner then limits the step."""
+        step_count, is_first = self.step_counts[stripe_index], is_untrained(state)
+        has_block = find_first_cohort(state.progress[stripe_index].cohorts, step_count) is not None
+        return StepBase(step_count, self.weight if has_block or is_first else self.min_weight, is_first)
 
 
 @dataclass(slots=True)
@@ -80,7 +89,7 @@ class Activity:
         self.step_weight, self.is_explicit = step_weight, True
         self.until = clock.now + clock.staleness_limit_s if step_weight else -math.inf
         self.starts = [each.change_weight(context.state, step_weight) for each in self.starts]
-        start = _Start(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight)
+        start = _Start(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight, step_weight)
         if self.starts[-1:] != [start]:
             self.starts = [*self.starts[: _MAX_START_COUNT - 1], start]
         if not step_weight:
@@ -94,7 +103,7 @@ class Activity:
             each for each in self.starts if base_round_index is not None and each.round_index <= base_round_index
         ]
         start = max(earlier, key=lambda each: each.round_index, default=self.starts[0])
-        return [StepBase(each, start.weight, is_untrained(context.state)) for each in start.step_counts]
+        return [start.create_base(context.state, index) for index in range(len(start.step_counts))]
 
     def get_last_base(self, context: Context, stripe_index: int) -> int:
         """Return the newest `StepBase.step_count` that a step which is saved now can have."""

@@ -162,9 +162,14 @@ class TrainerTable:
         return Participants(cohort, weight, min(min_divisor, MAX_COHORT_WEIGHT), peer_ids)
 
     def compute_pending_weight(self, progress: Progress) -> float:
-        """Return `Heartbeat.training_weight`: that of the steps on their way which may have the base `progress`."""
+        """Return `Heartbeat.training_weight`: that of the steps on their way.
+
+        Silent trainers are included, since the blocks after their base may all be of other bases.
+        """
         rows = self._remove_stale_trainers()
-        rows = rows[rows["max_base_step_count"] >= progress.step_count]
+        # Otherwise, each failover would renew the row of the last one.
+        recorded_step_count = max((each.step_count for each in progress.cohorts), default=-1)
+        rows = rows[(rows["peer_id"] != _LOST_ID) | (rows["max_base_step_count"] > recorded_step_count)]
         lost_weight, rows = _split_lost_weight(rows[self._find_pending(rows, progress)])
         return min(max(float(_compute_weights(rows).sum()), lost_weight), MAX_JOINED_WEIGHT)
 
