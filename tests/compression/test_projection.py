@@ -5,6 +5,7 @@ import pytest
 import xxhash
 
 from pushsum.accounts.layout import split_model
+from pushsum.codec.exact import encode_exact
 from pushsum.codec.rotation import MAX_FLOAT32_INDEX, invert_rotation
 from pushsum.compression.projection import Projection, Projector
 from pushsum.compression.rows import SPARSE_ROW_FRACTION, get_row_layout, select_rows, update_statistics
@@ -151,3 +152,14 @@ def test_a_float32_projection_is_within_the_resolution_of_the_dither():
     projector, mass = create_projector(0, True, 2.0**54), np.random.default_rng(0).normal(size=STRIPES[0].size) * 2**60
     errors = projector.project_mass(mass, np.float32) - projector.project_mass(mass)
     assert 0 < errors.std() < 2.0**-16 and not errors[: projector.bounds[1]].any()
+
+
+@pytest.mark.parametrize("rms", [3, 20, 5000])
+def test_a_partial_sum_is_rounded_to_5_bits_without_bias_and_only_where_it_is_compressed(rms):
+    projector = create_projector(0, True)
+    values, exact_count = np.rint(np.random.default_rng(0).normal(size=projector.bounds[-1]) * rms), projector.bounds[1]
+    copies = np.array([projector.round_partial_sum(values, random.Random(seed)) for seed in range(25)])
+    assert (copies[:, :exact_count] == values[:exact_count]).all() and (rms > 8 or (copies == values).all())
+    assert (copies - values).std() < 0.11 * rms and (copies.mean(axis=0) - values).std() < 0.025 * rms
+    size = len(values) - exact_count
+    assert 8 * len(encode_exact(copies[0, exact_count:], (0, size))) < 5.2 * size

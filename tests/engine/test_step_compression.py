@@ -9,6 +9,7 @@ from pushsum.accounts.state import create_state
 from pushsum.aggregation import batch
 from pushsum.base.weights import to_units
 from pushsum.compression import rows
+from pushsum.compression.projection import Projector
 from pushsum.engine.engine import Engine
 from pushsum.progress import step_author, step_compression
 from pushsum.tensors.schema import TensorSchema
@@ -418,3 +419,20 @@ def test_a_stripe_with_narrow_integers_is_not_decoded_for_its_first_upload(monke
     monkeypatch.setattr(step_author, "decode_mass", record_decoding)
     training.train(1)
     assert decoded == [training.nodes[0].state.stripes[-1].bounds] * len(training.nodes)
+
+
+def test_equal_steps_count_once_through_rounded_partial_sums(monkeypatch):
+    def record_rounding(projector, values, rng):
+        results.append((values, round_partial_sum(projector, values, rng)))
+        return results[-1][1]
+
+    results, round_partial_sum = [], Projector.round_partial_sum
+    monkeypatch.setattr(Projector, "round_partial_sum", record_rounding)
+    training = Training(20, step_rows="all")
+    delta = training.rng.normal(size=SCHEMA.size).astype(np.float32)
+    for node in training.nodes:
+        training.save_step(node, delta)
+    training.wait_until_published()
+    assert any((values != rounded).any() for values, rounded in results)
+    move = training.nodes[0].engine.get_estimate() - training.origin
+    assert move @ delta / (delta @ delta) == pytest.approx(1, abs=0.005) and measure_error(training, VECTOR) < 1e-3

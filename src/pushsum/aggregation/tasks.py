@@ -18,6 +18,7 @@ from pushsum.aggregation.plan import plan_children
 from pushsum.aggregation.stragglers import StragglerWatch, count_levels
 from pushsum.base.arrays import Bounds
 from pushsum.base.contacts import Contact
+from pushsum.compression.projection import get_projector
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
 from pushsum.rpc.calls import Call, Request
@@ -76,9 +77,13 @@ def _add_reply(context: Context, total: Sum, call: Call[CallBody], bounds: Bound
         return total
 
 
-def _send_sum(context: Context, request: Request[CallBody], total: Sum, bounds: Bounds) -> None:
+def _send_sum(context: Context, request: Request[CallBody], total: Sum, collection: Collection) -> None:
+    mass, projection = total.mass, collection.kind.projection
+    if projection is not None and len(mass) and request.sender.peer_id != context.contact.peer_id:
+        projector = get_projector(context.state.schema, context.state.stripes[collection.stripe_index], projection)
+        mass = projector.round_partial_sum(mass, context.rng)
     context.counters["shares_sent"] += 1
-    request.send_reply(SumReply(total.header), [encode_mass(total.mass, bounds)])
+    request.send_reply(SumReply(total.header), [encode_mass(mass, context.get_bounds(collection))])
 
 
 class SubtreeTask:
@@ -148,7 +153,7 @@ class HolderTask:
     def try_reply(self, request: Request[CallBody], step_index: int) -> bool:
         """Hand over the half of `step_index` and return True, unless that step has not begun."""
         if (half := self._halves.pop(step_index, None)) is not None:
-            _send_sum(self._context, request, half, self._bounds)
+            _send_sum(self._context, request, half, self._plan.collection)
             self._context.counters["halves_sent"] += 1
         return half is not None
 
@@ -165,7 +170,7 @@ class HolderTask:
             self._share = self._begin_step(_add_reply(self._context, self._share, self._calls.pop(0), self._bounds))
         if not self._calls:
             self._finished_at = self._context.clock.now
-            if self._plan.holder_index:
+            if self._plan.holder_index and self._plan.collection.kind.projection is None:
                 # If the owner settles the same sum, this peer spreads the block without downloading it.
                 self._context.calls.cache_payload(encode_mass(self._share.mass, self._bounds))
 
@@ -201,7 +206,7 @@ class Tasks:
     def __init__(self, context: Context, epochs: EpochLeader | None = None) -> None:
         self._context = context
         self.epochs = epochs
-        self._sums: list[tuple[BatchTask | SubtreeTask, Request[CallBody], Bounds]] = []
+        self._sums: list[tuple[BatchTask | SubtreeTask, Request[CallBody], Collection]] = []
         # By collection id and holder index.
         self._holders: dict[tuple[int, int], HolderTask] = {}
         # Each with the time until which its task may still be about to start.
@@ -239,16 +244,17 @@ class Tasks:
             return context.resolve_contact(contact, request.sender.peer_id)
 
         batches = tuple(BatchPlan(resolve(each.aggregator), tuple(map(resolve, each.members))) for each in body.batches)
-        bounds = context.get_bounds(body.collection)
         if isinstance(body, HolderRequest):
             self.start_holder(replace(body, batches=batches, holders=tuple(map(resolve, body.holders))))
             request.send_reply(Confirmation())
         elif len(batches) == 1:
-            self._sums.append((task := BatchTask(context, body.collection, batches[0].members), request, bounds))
+            self._sums.append(
+                (task := BatchTask(context, body.collection, batches[0].members), request, body.collection)
+            )
             if body.collection.metric_layout is not None:
                 self._metric_batches.append(task)
         else:
-            self._sums.append((SubtreeTask(context, body.collection, batches), request, bounds))
+            self._sums.append((SubtreeTask(context, body.collection, batches), request, body.collection))
 
     def advance(self) -> None:
         self._sums = [each for each in self._sums if not self._advance_sum(*each)]
@@ -257,14 +263,14 @@ class Tasks:
         self._half_requests = [each for each in self._half_requests if not self._answer_half_request(*each)]
         self._holders = {key: holder for key, holder in self._holders.items() if not holder.is_obsolete}
 
-    def _advance_sum(self, task: BatchTask | SubtreeTask, request: Request[CallBody], bounds: Bounds) -> bool:
+    def _advance_sum(self, task: BatchTask | SubtreeTask, request: Request[CallBody], collection: Collection) -> bool:
         """Advance `task`, and return whether it has ended."""
         if request.is_abandoned:
             task.cancel()
             return True
         task.advance()
         if task.result is not None:
-            _send_sum(self._context, request, task.result, bounds)
+            _send_sum(self._context, request, task.result, collection)
         return task.result is not None
 
     def _answer_half_request(self, request: Request[CallBody], body: HalfRequest, start_deadline: float) -> bool:

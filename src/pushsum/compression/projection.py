@@ -31,6 +31,8 @@ from pushsum.tensors.stripes import Stripe
 MIN_GRID_STEP, MAX_GRID_STEP = 1e-100, 1e70
 # `invert_rotation` is bit-exact up to this magnitude.
 MAX_INTEGER = 2.0**40
+# The largest grid step of a partial sum over its RMS. The noise has about 1% of its energy at most.
+_PARTIAL_SUM_STEP_RATIO = 0.25
 CommonRms = tuple[Annotated[float, Range(0, MAX_GRID_STEP)], ...]
 
 
@@ -139,6 +141,18 @@ class Projector:
                 part[:] = round_to_grid(part, (0, len(part)), np.ones(1), rng)
                 grid_steps[index] = min(MAX_GRID_STEP, grid_steps[index] * factor)
         return replace(self.projection, grid_steps=tuple(grid_steps)), values
+
+    def round_partial_sum(self, values: Float64Array, rng: random.Random) -> Float64Array:
+        """Round each wide compressed segment of `values` stochastically to multiples of a power of two.
+
+        A sum then has at most 5 bits a value, however many steps it has. The units stay those of the projection.
+        """
+        steps = _PARTIAL_SUM_STEP_RATIO * compute_rms(values, self.mass_bounds) * (self.grid_steps > 0)
+        result = values.copy() if (steps >= 2).any() else values
+        for index in np.flatnonzero(steps >= 2).tolist():
+            part = result[self.mass_bounds[index] : self.mass_bounds[index + 1]]
+            part[:] = round_to_grid(part, (0, len(part)), steps[index : index + 1], rng)
+        return result
 
     def _list_segments(self) -> list[tuple[slice, slice, float]]:
         """Return the range among the selected values, the projected range and the step of each nonempty segment."""
