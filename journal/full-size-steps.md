@@ -17,10 +17,29 @@ Each stage was logged in 24 real peers. Times are in seconds, for the last strip
 | Eight blocks of 0.24 MB reach everyone | 2.0 to 2.7 | 1.9 to 2.6 | 0.9; 1.5; 2 |
 | The trainer wakes, trains and saves | 0.8 to 1.6 | 0.7 to 1.7 | 0.2 |
 
+The "after" column is from 262b335b. dbf65264 and 3fa21a4c then ran alternately, for 8 rounds each. The second also has the new schedule of collections.
+
+| Seeds 11, 12, 13 | dbf65264 | 3fa21a4c |
+|---|---|---|
+| Steps a round | 0.67, 0.88, 0.66 | 0.99, 1.00, 1.00 |
+| CPU a step, with the script's work, s | 2.26, 1.80, 2.44 | 1.37, 1.12, 1.11 |
+| MB sent a step | 6.5, 6.3, 6.3 | 5.8, 5.9, 5.6 |
+| Median peak RSS, MB | 405, 390, 407 | 356, 357, 338 |
+
 With 3 of the 24 links at 2 Mbit/s, the other trainers made 0.99 steps a round in one run of 12 rounds.
 
-**What stands in the way at 1,000 peers.** One run at 52006897, with 5 peers on each virtual core, made 0.59 steps a round. A step cost a peer 1.6 s of CPU there, with the script's own work.
-All peers compute in the same phases, so that adds up to 8 s to a cycle whose links need 9 to 10.
+## The miss at 1,000 peers
+
+The target of 0.9 needs a cycle of 11 s. One run at 52006897, with 5 peers on each virtual core, made 0.59 steps a round. One at 4423abaf, with 2.6, made 0.65, and its cycle was about 14 s:
+
+| Stage | Seconds | What stands in the way |
+|---|---|---|
+| Plan to the last batch's sum | 4.7 to 6 | The median batch takes 3.3, of which 1.6 is its link. The slowest 1% of invitations take 2.3; their cause was not traced. |
+| Tree and holders | 2 to 4 | Five or six sums in sequence, and three exchanges. Partial sums were not rounded yet. |
+| Spread | 3.2 to 4.7 | Each hop stores a whole block before it forwards any of it. |
+| The last trainers save and offer, and the owner waits for them | 2 to 3 | A step costs a peer 1.8 s of CPU there, and all peers compute in the same phases. |
+
+Each stage waits for its slowest peer, and a step for its slowest stripe.
 
 ## What each change gains
 
@@ -32,8 +51,9 @@ All peers compute in the same phases, so that adds up to 8 s to a cycle whose li
 | A saved step keeps its integers until its upload, if they have 16 bits | It saves a decoding of 2 to 7 ms a stripe, for 10 MB of memory meanwhile. |
 | One word of SHAKE-128 gives several digits of a mask | Half of the stream for steps, and an eighth for a refinement. Plain updates have one digit a word, and gain nothing. |
 | The modulus allows for the correlation of the last block | Steps with a correlation of 0.5 refined every batch, and now do so only before the first block. That saves a round trip, and about 1 of 6.7 bits a value. |
+| Partial sums of compressed steps are rounded to at most 5 bits a value | A sum of 125 to 500 steps with a correlation of 0.5 has 7 to 9 bits. By calculation this saves 0.5 s at 1,000 peers, and adds up to 1% of noise energy at each level. It was not timed, and no training run has had it. |
 | Inner nodes of the tree are aggregators, with a fan-in of 4 | For 250 batches, 12 sums cross a link in sequence instead of 20, and 249 are sent instead of 290. At 300 simulated peers it gained nothing measurable. |
-| A peer's position decides which stripe it may aggregate, from 50 offers. A stripe with too few such peers has larger batches. | 130 simulated trainers on 15 Mbit/s, two seeds: collections were 11.0 to 12.8 s apart instead of 11.6 to 16, and 973 steps were saved in 9 rounds instead of 796 in the first seed. |
+| A peer's position decides which stripe it may aggregate, from 50 offers. A stripe with too few such peers has larger batches. | 130 simulated trainers on 15 Mbit/s, two seeds: collections were 10.3 to 12.8 s apart instead of 11.6 to 16, and 9 rounds had 973 and 927 steps instead of 796 and 794. |
 | Each aggregator moves to the previous batch | 100 simulated peers, median and last batch sum: 3.2 and 4.2 s became 2.4 and 3.6 with a step's bytes; 6.6 and 8.0 became 4.6 and 5.8 with a plain update's. A peer has about 16 connections for uploads instead of 9. |
 | A peer's downloads start one after another | 64 real peers, 50 ms round trips, blocks of 0.48 MB, three alternating runs: the last copy took 3.84, 4.03 and 4.10 s instead of 4.26, 4.41 and 4.59. The simulator showed no gain with blocks of 0.24 MB. |
 
