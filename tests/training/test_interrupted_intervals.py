@@ -42,6 +42,22 @@ def test_a_small_unpublished_update_does_not_replace_the_deferred_progress(monke
     assert read_trained_distance(swarm) == pytest.approx(1)
 
 
+def test_deferred_progress_that_is_scaled_to_zero_saves_no_step(monkeypatch, swarm):
+    phone = Phone(monkeypatch, swarm, "a")
+    swarm.network.set_partition({"a"})
+    phone.take_steps(1, 1.0)
+    phone.take_steps(2, 0.5)
+    swarm.network.heal()
+    swarm.run_rounds(10)
+    resumed = Phone(monkeypatch, swarm, "a")
+    assert resumed.trainer.counters["scaled_updates"] == 1 and resumed.model["w"] == pytest.approx(2)
+    assert swarm.devices["a"].get_status().update_count == 1
+    last = Phone(monkeypatch, swarm, "a")
+    assert last.trainer.step_count == resumed.trainer.step_count and not last.trainer.counters["scaled_updates"]
+    last.take_steps(1, 0.25)
+    assert read_trained_distance(swarm) == pytest.approx(1.25)
+
+
 def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm):
     swarm.network.set_partition({"a"})
     restart_peer(swarm, "a")

@@ -316,6 +316,11 @@ class UpdateSaver:
         base = None if self._monitor.is_alone else (self._start_round_index, self._get_base_round_index())
         with self._undo_invalid_progress():
             delta = self._local_model.compute_step(scale) | (exact_progress or {})
+            if not (scale or exact_progress):
+                # The unpublished step has stood for all deferred progress. Zeros would only cost an upload.
+                self.discard_progress()
+                self.save_state()
+                return True
             deferral_id = self._deferral_id if self._deferral else None
             step = _Step(delta, checkpoint, self.generation, base, state.weight, deferral_id, update_id)
             run_to_completion(lambda: self._take_step(step))
