@@ -13,6 +13,8 @@
 The estimate moves between the two entries, and stays there if the adopter stops. A second sketch of the whole estimate in the origin would keep the steps, but not the update.
 
 **Left to try.** One entry with both lanes, whose uploads and blocks have twice the stripe's size.
+Or a second entry in a new lane, whose mass is added to the updates and subtracted from the joined models. It would not move the estimate, but would count twice if a first step came between the two entries.
+Both change the sums of aggregators, owners and pairs, and neither was built. Making the origins compatible is not enough: the two branches differ by the adopted part of the update, so their average would still lose some of it.
 
 **Test.** `tests/protocol/test_adoption_before_training.py`. The second form is expected to fail.
 
