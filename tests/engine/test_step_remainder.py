@@ -7,6 +7,7 @@ import pytest
 
 from pushsum.accounts import step_remainder
 from pushsum.aggregation import batch
+from pushsum.base.device_limits import DeviceLimits
 from pushsum.compression import rows
 from pushsum.compression.projection import Projection
 from pushsum.engine.engine import Engine
@@ -16,6 +17,7 @@ from pushsum.replication import replica
 from tests.engine.test_step_compression import Training, measure_error, read_remainder, submit_correction
 from tests.engine.test_step_compression import fine_rounding as fine_rounding
 from tests.engine.test_step_compression import use_small_limits as use_small_limits
+from tests.protocol.faults import ignore_step_offers
 
 
 def change_settings(training, **settings):
@@ -80,6 +82,27 @@ def test_a_step_of_zeros_is_published_although_its_remainder_is_younger(fine_rou
     assert not any(read_remainder(node).any() for node in training.nodes)
     training.train(1, scale=0.0)
     assert measure_error(training, slice(None)) < 1e-3
+
+
+def test_an_upload_that_a_lower_weight_limit_scales_down_has_all_rows(fine_rounding, monkeypatch):
+    training = Training(3)
+    training.train(3)
+    author, stripe = training.nodes[0], training.nodes[0].state.stripes[1]
+    estimate, remainder = (
+        stripe.select(each).copy() for each in (author.engine.get_estimate(), read_remainder(author))
+    )
+    (ignored := ignore_step_offers(monkeypatch)).add(1)
+    delta = training.rng.normal(size=author.state.schema.size).astype(np.float32)
+    training.save_step(author, delta, step_weight=100.0)
+    training.swarm.run_rounds(4)
+    assert [len(log.entries) for log in author.state.step_logs] == [0, 1]
+    author.engine.steps.apply_limits(DeviceLimits(max_weight=10))
+    ignored.clear()
+    training.wait_until_published()
+    factor = 100 / 16 / author.state.progress[1].merged.header.divisor
+    change = stripe.select(author.engine.get_estimate()) - estimate
+    assert 0 < factor <= 1 and np.allclose(change, factor * stripe.select(delta), atol=1e-3)
+    assert remainder.any() and np.array_equal(stripe.select(read_remainder(author)), remainder)
 
 
 def stop_author_before_its_block(monkeypatch, *, is_retried=False):

@@ -294,6 +294,18 @@ def test_a_lower_weight_limit_that_reduces_an_uploaded_step_shows_in_its_receipt
     assert is_published(swarm.devices["phone"], receipt)
 
 
+def test_a_lower_weight_limit_changes_no_saved_step(monkeypatch):
+    swarm = create_trained_swarm()
+    publish_in_first_stripe(swarm, monkeypatch, step_weight=100)
+    swarm.network.set_offline("phone", True)
+    swarm.devices["phone"].start()
+    [saved] = get_node(swarm, "phone").state.replica.step_logs[1].entries
+    swarm.devices["phone"].stop()
+    lower_weight_limit(swarm, 10)
+    swarm.run_rounds(1)
+    assert get_node(swarm, "phone").state.replica.step_logs[1].entries == (replace(saved, factor=None),)
+
+
 @for_each_mixing
 def test_an_uploaded_step_above_a_lower_weight_limit_is_in_every_stripe(monkeypatch, mixing):
     swarm, _ = lower_limit_between_stripes(monkeypatch, mixing=mixing)

@@ -193,20 +193,13 @@ class StepDropped:
 
 
 @dataclass(frozen=True, slots=True)
-class StepReduced:
-    """The stripe halves the weight of the step `update_index` until the device's renewed limit allows it."""
-
-    stripe_index: int
-    update_index: int
-    max_weight_units: int
-
-
-@dataclass(frozen=True, slots=True)
 class StepsUploaded:
     """An upload of any stripe has the steps with the labels of `entry_id`, which can no longer become stale."""
 
     stripe_index: int
     entry_id: EntryId
+    # Whether the later uploads of this stripe may scale them down, for a lower `max_weight`.
+    is_scaled: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -327,7 +320,6 @@ ReplicaRecord = (
     | ForkPointsKept
     | RivalInstalled
     | ForkPointsInherited
-    | StepReduced
 )
 
 
@@ -416,7 +408,6 @@ def _apply_step_record(
     | StepsUploaded
     | SparseUploadSent
     | StepDropped
-    | StepReduced
     | StepLent
     | StepBlockApplied
     | StepBlockReplicated
@@ -429,12 +420,12 @@ def _apply_step_record(
             state.step_logs[index] = (log.drop_remainder() if entry.has_remainder else log).add_entry(entry)
         case SparseUploadSent(_, upload):
             state.step_logs[index] = step_remainder.add_sparse_upload(log, upload)
-        case StepsUploaded(_, entry_id):
-            state.step_logs[index] = log.mark_uploaded(entry_id.author_id, entry_id.start, entry_id.stop)
+        case StepsUploaded(_, entry_id, is_scaled):
+            state.step_logs[index] = log.mark_uploaded(
+                entry_id.author_id, entry_id.start, entry_id.stop, is_scaled=is_scaled
+            )
         case StepDropped(_, update_index):
             state.step_logs[index] = step_remainder.finish_sparse_uploads(log.drop_step(update_index, state.peer_id))
-        case StepReduced(_, update_index, max_weight_units):
-            state.step_logs[index] = log.reduce_step(update_index, max_weight_units, stripe.bounds)
         case StepLent():
             state.step_logs[index] = log.lend_oldest()
         case StepBlockReplicated():

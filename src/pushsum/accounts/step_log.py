@@ -1,7 +1,6 @@
 """The training steps that an author keeps for one stripe, until its replica has them.
 
-A saved step never changes, unless a renewed certificate forbids its weight after its first upload in any stripe.
-It can become stale only until that upload, so a stale step is in no sum.
+A saved step never changes. It can become stale only until its first upload in any stripe, so a stale step is in no sum.
 An upload starts at the stop that the replica has, so a dropped step leaves no gap, and an author's labels in a branch
 are one range. Only a step that is lent to a batch of slow trainers can be published after later ones.
 In pairs, a block can have only a part of an entry. The entry then stays, and its rest precedes all later steps.
@@ -15,8 +14,8 @@ from pushsum.accounts.author_log import IndexRange, Label, unite_ranges
 from pushsum.accounts.cohorts import StepBase
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part, find_author_parts
-from pushsum.accounts.sums import Heights, create_zero_mass, decode_mass, encode_mass
-from pushsum.base.arrays import Array, Bounds
+from pushsum.accounts.sums import Heights, create_zero_mass
+from pushsum.base.arrays import Array
 from pushsum.compression.projection import Projection
 
 # Each takes memory and disk space until all stripes have published it.
@@ -43,7 +42,7 @@ class StepEntry:
     peaks: tuple[float, ...] = ()
     # The fraction of it that the replica has, and the factor of its mass in the progress so far.
     published_fraction: float = 0.0
-    # It is None if the divisor of a block with the step is unknown.
+    # It is None if the divisor of a block with the step is unknown, or if its uploads may differ in scale.
     factor: float | None = 0.0
     # The stop of the author's previous step.
     start: Label = 0
@@ -65,6 +64,10 @@ class StepEntry:
     last_base_step_count: int = 0
     # Whether the step is 0 in every stripe.
     is_zero: bool = False
+
+    def count_halvings(self, max_weight_units: int | None) -> int:
+        """Return how often an upload must halve the weight and the mass. A power of two keeps the mass on a grid."""
+        return 0 if max_weight_units is None else ((self.weight_units - 1) // max_weight_units).bit_length()
 
     def list_rests(self, manifest: Manifest) -> list[Part]:
         """Return what `manifest` lacks of the upload of this entry, if it has a part of one."""
@@ -217,10 +220,10 @@ class StepLog:
     def lend_oldest(self) -> "StepLog":
         return replace(self, entries=(replace(self.entries[0], is_lent=True), *self.entries[1:]))
 
-    def mark_uploaded(self, author_id: int, start: int, stop: int) -> "StepLog":
+    def mark_uploaded(self, author_id: int, start: int, stop: int, *, is_scaled: bool = False) -> "StepLog":
         """Note that an upload has the entries of `author_id` from `start` up to `stop`."""
         entries = (
-            replace(each, upload_stop=max(each.upload_stop, stop))
+            replace(each, upload_stop=max(each.upload_stop, stop), factor=None if is_scaled else each.factor)
             if each.author_id == author_id and start < each.stop <= stop
             else each
             for each in self.entries
@@ -235,18 +238,6 @@ class StepLog:
         if not entry.upload_stop and entry.author_id == peer_id:
             return log
         return replace(log, uncertain_indexes=(*log.uncertain_indexes, update_index)[-_MAX_OUTCOME_COUNT:])
-
-    def reduce_step(self, update_index: int, max_weight_units: int, bounds: Bounds) -> "StepLog":
-        """A power of two keeps the mass on a grid. The factor becomes unknown, since an earlier upload may count."""
-        if (entry := self.find_entry(update_index)) is None:
-            return self
-        halving_count = ((entry.weight_units - 1) // max_weight_units).bit_length()
-        scale = 2.0**-halving_count
-        grid_steps, peaks, rms = (tuple(scale * x for x in each) for each in (entry.grid_steps, entry.peaks, entry.rms))
-        data = encode_mass(decode_mass(entry.data, bounds) * scale, bounds)
-        reduced = replace(entry, weight_units=entry.weight_units >> halving_count, data=data, factor=None)
-        reduced = replace(reduced, grid_steps=grid_steps, peaks=peaks, rms=rms)
-        return replace(self, entries=tuple(reduced if each is entry else each for each in self.entries))
 
     def mark_replicated(self) -> "StepLog":
         return replace(self, unreplicated={}, unreplicated_indexes=None)

@@ -5,8 +5,9 @@ from dataclasses import replace
 
 import numpy as np
 
+from pushsum.accounts.author_log import EntryId
 from pushsum.accounts.joins import MAX_JOIN_VERSION
-from pushsum.accounts.records import StepReduced
+from pushsum.accounts.records import StepsUploaded
 from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.accounts.step_remainder import can_move_remainder, is_remainder_overdue
 from pushsum.base.arrays import Array, Float64Array
@@ -82,15 +83,17 @@ class Steps:
     def apply_limits(self, limits: DeviceLimits) -> None:
         """Drop the steps that exceed `limits`, and lower the recorded step weight. A renewal can have changed those.
 
-        A step that another stripe may have published goes on with a lower weight.
+        A step that another stripe may have published stays, and its further uploads are scaled down.
         """
         state = self._context.state
+        self._activity.max_weight_units = None if limits.max_weight is None else to_units(limits.max_weight)
         for index in range(len(self._stripes)):
             for entry in state.step_logs[index].entries:
-                if limits.max_weight is None or not limits.find_violation(entry.weight_units):
+                if not limits.find_violation(entry.weight_units):
                     continue
                 if is_committed(state, entry):
-                    self._context.save_record(StepReduced(index, entry.update_indexes[0], to_units(limits.max_weight)))
+                    entry_id = EntryId(entry.author_id, entry.stop - 1, entry.stop)
+                    self._context.save_record(StepsUploaded(index, entry_id, is_scaled=True))
                 else:
                     drop_step(self._context, entry, range(len(self._stripes)))
         if (join := state.joins.get(state.join_id)) and limits.max_weight and join.step_weight > limits.max_weight:

@@ -67,6 +67,8 @@ class Activity:
     # The update index of the last step of which any stripe was exposed.
     exposed_index: int = 0
     generation_number: int = 0
+    # The certificate's limit on the weight of an upload.
+    max_weight_units: int | None = None
     starts: list[_Start] = field(default_factory=list)
     # By stripe index.
     first_offer_times: dict[int, float] = field(default_factory=dict)

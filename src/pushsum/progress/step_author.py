@@ -184,7 +184,7 @@ class StepAuthor:
         if offer is None or not offer.has_update:
             return offer
         self._is_slow = offerer.is_slow
-        rms = predict_sparse_rms(context.state, self._stripe.index, combine_rms(entries))
+        rms = predict_sparse_rms(context.state, self._stripe.index, combine_rms(self._limit_entries(entries)))
         needs_all_rows = any(each.has_remainder for each in entries)
         return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(rms), needs_all_rows=needs_all_rows)
 
@@ -223,7 +223,7 @@ class StepAuthor:
         return replace(
             upload,
             record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
-            grid_steps=self._list_own_steps(entries, collection.kind.projection),
+            grid_steps=self._list_own_steps(self._limit_entries(entries), collection.kind.projection),
         )
 
     def _list_own_steps(self, entries: list[StepEntry], projection: Projection | None) -> tuple[float, ...]:
@@ -268,6 +268,7 @@ class StepAuthor:
     ) -> tuple[Float64Array | FixedPoint, bytes] | None:
         """Return the values and the extent of the upload of `entries`, or None if `projection` does not suit them."""
         mass = reduce(add_masses, map(self._take_mass, entries))
+        entries = self._limit_entries(entries)
         grid_steps, peaks = map(np.array, combine_bounds(entries))
         # Two values with the grid and the bound of each segment have its extent.
         extent = measure_extent(np.stack([grid_steps, peaks], 1).ravel(), tuple(range(0, 2 * len(peaks) + 1, 2)))
@@ -290,9 +291,27 @@ class StepAuthor:
 
     def _take_mass(self, entry: StepEntry) -> Float64Array:
         if self._unsent_mass is None or self._unsent_mass[0] is not entry.data:
-            return decode_mass(entry.data, self._stripe.bounds)
-        (_, rounded), self._unsent_mass = self._unsent_mass, None
-        return rounded.compute_values(Segments(self._stripe.bounds))
+            mass = decode_mass(entry.data, self._stripe.bounds)
+        else:
+            (_, rounded), self._unsent_mass = self._unsent_mass, None
+            mass = rounded.compute_values(Segments(self._stripe.bounds))
+        count = entry.count_halvings(self._activity.max_weight_units)
+        return mass * 2.0**-count if count else mass
+
+    def _limit_entries(self, entries: list[StepEntry]) -> list[StepEntry]:
+        """Return `entries` with the weights and bounds of their uploads. `_take_mass` scales the mass of a saved entry.
+
+        A scaled upload is never compressed, since the unsent rows of a sparse block are taken from the saved mass.
+        """
+        limited = []
+        for entry in entries:
+            if count := entry.count_halvings(self._activity.max_weight_units):
+                steps, peaks = (tuple(x * 2.0**-count for x in each) for each in (entry.grid_steps, entry.peaks))
+                weight_units = entry.weight_units >> count
+                limited.append(replace(entry, weight_units=weight_units, grid_steps=steps, peaks=peaks, rms=()))
+            else:
+                limited.append(entry)
+        return limited
 
     def _may_lend(self) -> bool:
         """An earlier upload of the entry might still be published, with rows of the remainder."""
@@ -307,7 +326,8 @@ class StepAuthor:
         if selection is None or self._has_unusable_rest():
             return [], None, SumHeader()
         entries, part = selection
-        return entries, part, SumHeader(Manifest.from_parts([part]), max(entry.weight_units for entry in entries))
+        weight_units = max(entry.weight_units for entry in self._limit_entries(entries))
+        return entries, part, SumHeader(Manifest.from_parts([part]), weight_units)
 
     def _count_lent_entries(self) -> int:
         loan, entries = self._loan, self.log.entries
