@@ -77,7 +77,8 @@ def test_progress_behind_a_step_that_waits_for_a_batch_stays_local_and_is_not_lo
     for name in fleet.names[1:12]:
         fleet.start_phone(name)
     thread = SimulatedThread(fleet.swarm.scheduler, lambda: phone.take_steps(3, 0.0))
-    fleet.train_together(fleet.names[1:12], 0, 10, rate=0)
+    # Steps of zeros fill no batch. These add at most 1e-5 to the estimate.
+    fleet.train_together(fleet.names[1:12], 1, 10, rate=1e-6)
     join_threads(fleet.swarm, [thread])
     assert not phone.trainer.counters["stale_updates"]
     # The first step, and the mean of the deferred ones, each in cohorts that are padded to `min_cohort_count`.
