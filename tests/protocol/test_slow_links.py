@@ -177,3 +177,23 @@ def test_a_newcomer_does_not_download_the_model_from_the_reserve_of_a_budget():
     swarm.add_peer("newcomer", adopt=True)
     swarm.run_rounds(6)
     assert not device.node.core.node.is_offline and counters["block_bytes"] == sent_bytes
+
+
+def test_peers_that_hand_over_do_not_count_each_other_as_sources():
+    """H720: both refused the only other peer, whose update their batch needed."""
+    swarm = create_empty_swarm(settings=SwarmSettings(small_batch_policy="hold", min_aggregation_count=3))
+    for name in "ab":
+        swarm.add_host(name, ["a"])
+        swarm.add_peer(name, model=swarm.workload.get_model(0), weight=1.0, has_budget=True)
+    swarm.run_rounds(10)
+    devices = list(swarm.devices.values())
+    for device in devices:
+        swarm.submit_update(device.name)
+        device.set_throttle(Throttle.HAND_OVER)
+    swarm.run_rounds(2)
+    assert not any(each.node.core.node.is_offline for each in devices)
+    swarm.add_host("newcomer", ["a", "b"])
+    swarm.add_peer("newcomer", model=swarm.workload.get_model(1), weight=1.0)
+    wait_until(swarm, lambda: swarm.devices["newcomer"].get_status().is_current, 5)
+    swarm.submit_update("newcomer")
+    wait_until(swarm, lambda: all(each.node.core.node.is_offline for each in devices), 10)

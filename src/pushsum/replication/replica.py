@@ -201,9 +201,10 @@ class Replica:
                 self._request_blocks(source)
 
     def _has_enough_copies(self) -> bool:
-        """Return whether as many neighbors have this replica as a `leave` requires."""
+        """Return whether as many neighbors have this replica as a `leave` requires. Stopping ones may not serve it."""
         index, version = self._stripe.index, self.version
-        copy_count = sum(each.has_copy(index, version) for each in self._neighbors.list_reporting())
+        sources = (each for each in self._neighbors.list_reporting() if each.capability is not Capability.UNAVAILABLE)
+        copy_count = sum(each.has_copy(index, version) for each in sources)
         return copy_count >= max(1, min(LEAVER_COPY_COUNT, len(self._neighbors.list_available())))
 
     def _choose_source(self) -> Neighbor | None:
