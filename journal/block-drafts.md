@@ -46,6 +46,8 @@ A dropped subtree is retried by other aggregators. **What remains:** a parent or
 - **On full links, equal subtrees took 24 and 48 s.** Dropping the second made convergence take 21 rounds in place of under 10. The wait is now up to three times the elapsed time wherever a drop is costly.
 - **The new round trip timed out on a saturated link,** and twice discarded 70 s of uploads. It is now repeated.
 - **At 1,000 starved real peers, 126 live members were dropped,** and 19 last steps then lacked a full batch. A member that has been heard now gets 0.8 rounds, so that its parent drops the whole batch first. That run was not repeated.
+- **An owner took its offers as complete when they reached its count of members.** At 2,000 real peers, the map of joins lacked 70 of them, so the last offers missed the block in 6 of 8 stripes, and 13 uploads were exposed
+  ([P543](bugs/P543-late-updates-go-up-alone.md)).
 - **A draft of steps stayed open for 0.25 rounds.** Its second collection took 2.2 s beside 2.6 s for the first, and so delayed the block by 2 s. It now closes after 0.1 rounds.
 
 ## Not done

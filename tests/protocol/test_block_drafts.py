@@ -128,11 +128,11 @@ def test_steps_go_on_without_a_silent_callee_at_any_level(fleet_rules, body_type
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
-@pytest.mark.parametrize("as_step", [False, True])
-def test_a_member_on_a_slow_link_holds_nobody_and_is_published_later(monkeypatch, as_step):
+def create_fleet_with_slow_link(monkeypatch, peer_count, *, as_step):
+    """Return a swarm in which all have just saved an update, and its fast peers. That of "slow" takes many rounds."""
     monkeypatch.setattr(Pace, "is_slow", False)
     size = 20_000
-    swarm, names = create_fleet(7, size)
+    swarm, names = create_fleet(peer_count, size)
     add_peer(swarm, "slow", None, link_slowdown=100, is_dial_only=True)
     wait_until(swarm, lambda: swarm.devices["slow"].get_status().is_current, max_rounds=20)
     swarm.run_rounds(4)
@@ -140,9 +140,36 @@ def test_a_member_on_a_slow_link_holds_nobody_and_is_published_later(monkeypatch
     submit_noise(swarm, ["slow"], size, as_step=as_step)
     swarm.run_rounds(0.1)
     submit_noise(swarm, names, size, as_step=as_step)
-    assert swarm.run_rounds(3, lambda: are_published(swarm, names))
+    return swarm, names
+
+
+def test_a_member_on_a_slow_link_holds_nobody_and_is_published_later(monkeypatch):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)
+    assert swarm.run_rounds(4, lambda: are_published(swarm, names))
     assert sum_counter(swarm, "stragglers_dropped") == 1
     assert swarm.run_rounds(120, lambda: are_published(swarm, ["slow"]))
+
+
+@pytest.mark.parametrize("peer_count", [7, 21])
+def test_a_plain_update_on_a_slow_link_holds_only_the_batch_that_hides_it(monkeypatch, peer_count):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, peer_count, as_step=False)
+    assert swarm.run_rounds(4, lambda: count_published(swarm, names) >= len(names) - 6)
+    assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize("delay_rounds", [0, 0.15])
+def test_an_author_that_counts_as_slow_but_is_in_time_shares_the_block_of_a_burst(monkeypatch, delay_rounds):
+    swarm, (*fast, slow) = create_fleet(30)
+    classify_as_slow(monkeypatch, swarm, [slow])
+    block_count = sum_counter(swarm, "blocks_settled")
+    for name in fast:
+        submit_ones(swarm, name)
+    swarm.run_rounds(delay_rounds)
+    submit_ones(swarm, slow)
+    assert swarm.run_rounds(0.6, lambda: are_published(swarm, [*fast, slow]))
+    assert sum_counter(swarm, "blocks_settled") == block_count + 1
+    assert sum_counter(swarm, "exposed_uploads") == 0
 
 
 def test_a_batch_waits_for_late_members_without_which_it_would_not_be_full(fleet_rules):
@@ -312,3 +339,18 @@ def test_a_long_batch_survives_a_timeout_of_its_unmasking():
     device.resume()
     wait_until(swarm, lambda: are_published(swarm, names), max_rounds=30)
     assert sum_counter(swarm, "repeated_uploads") == 0
+
+
+def test_late_offers_share_the_block_although_the_owner_lacks_their_joins(monkeypatch):
+    swarm, names = create_fleet(30)
+    (owner,) = list_owners(swarm)
+    early, late = names[:-2], names[-2:]
+    totals, block_count = swarm.devices[owner].state.replica.join_totals, sum_counter(swarm, "blocks_settled")
+    monkeypatch.setattr(totals, "member_count", len(early))
+    for group in (early, late):
+        for name in group:
+            submit_ones(swarm, name)
+        swarm.run_rounds(0.04)
+    assert swarm.run_rounds(0.6, lambda: are_published(swarm, names))
+    assert sum_counter(swarm, "blocks_settled") == block_count + 1
+    assert sum_counter(swarm, "exposed_uploads") == 0

@@ -20,7 +20,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from pushsum.accounts.sums import Sum, SumHeader, decode_mass
+from pushsum.accounts.sums import Lane, Sum, SumHeader, decode_mass
 from pushsum.aggregation.stragglers import StragglerWatch
 from pushsum.aggregation.uploader import PUBLIC_SEED
 from pushsum.base.contacts import Contact
@@ -150,8 +150,9 @@ class BatchTask:
         context, collection = self._context, self._collection
         remote = [each for each in self._calls if each.contact.peer_id != context.state.peer_id]
         pending = [each for each in remote if not each.is_finished]
-        # A few dropped members may never get a full batch. If the parent drops all of them, they have one.
-        is_alive = not collection.keeps_members and any(map(self._has_been_heard, pending))
+        is_alive = any(map(self._has_been_heard, pending))
+        if is_alive and self._hides_plain_updates(pending):
+            pending = []
         answered_count = sum(each.reply is not None for each in remote)
         is_overdue = self._stragglers.is_overdue(answered_count, len(pending), is_alive=is_alive)
         missing = [each for each in remote if each.state is CallState.FAILED] + pending * is_overdue
@@ -161,6 +162,11 @@ class BatchTask:
         elif is_overdue and not self._needs_members(pending):
             context.counters["stragglers_dropped"] += len(pending)
             self.cancel()
+
+    def _hides_plain_updates(self, pending: Sequence[Call[CallBody]]) -> bool:
+        """Return whether a dropped update would lose a full batch. Unlike a step, it cannot count on a later one."""
+        is_update = self._collection.kind.lane is Lane.UPDATE and self._context.has_masked_batches
+        return is_update and self._count_other_updates(pending) + len(pending) >= self._min_count
 
     def _has_been_heard(self, call: Call[CallBody]) -> bool:
         connection = self._context.connections.get_by_contact(call.contact)
@@ -176,12 +182,17 @@ class BatchTask:
 
     def _needs_members(self, pending: Sequence[Call[CallBody]]) -> bool:
         """Return whether the batch can be full with the callees of `pending`, but not without them."""
-        min_count = self._context.settings.min_aggregation_count * self._context.has_masked_batches
+        count = self._count_other_updates(pending)
+        return count < self._min_count <= count + len(pending)
+
+    @property
+    def _min_count(self) -> int:
+        return self._context.settings.min_aggregation_count * self._context.has_masked_batches
+
+    def _count_other_updates(self, pending: Sequence[Call[CallBody]]) -> int:
         if self._state is _State.INVITING:
-            count = sum(isinstance(each.reply, MemberReply) and each.reply.has_update for each in self._calls)
-        else:
-            count = self._members[0][2].update_count - len(pending)
-        return count < min_count <= count + len(pending)
+            return sum(isinstance(each.reply, MemberReply) and each.reply.has_update for each in self._calls)
+        return self._members[0][2].update_count - len(pending)
 
     def _repeat_batch(self, members: Sequence[Contact]) -> None:
         self.cancel()

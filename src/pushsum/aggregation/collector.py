@@ -8,14 +8,13 @@ so end soon. See journal/block-drafts.md.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from itertools import groupby
-from operator import attrgetter
 from weakref import ref
 
 from pushsum.accounts.sums import Lane, Sum
 from pushsum.aggregation import plan
 from pushsum.aggregation.author_history import AuthorHistory
 from pushsum.aggregation.drafts import BlockDraft, OpenCollection
+from pushsum.aggregation.offer_groups import group_offers
 from pushsum.aggregation.plan import count_holders, plan_batches, separate_slow_offers, split_evenly
 from pushsum.aggregation.tasks import SumTask, Tasks
 from pushsum.base.contacts import Contact
@@ -113,7 +112,7 @@ class Collector:
                     self._finish_collection(draft, collection, result)
             if draft.is_open:
                 self._extend_draft(draft)
-            if not (draft.running or draft.is_open) or self._context.clock.is_due(draft.write_at):
+            if draft.is_due(self._context.clock):
                 finished.append(self._take_block(draft))
         self._drafts = [each for each in self._drafts if each.running or each.is_open]
         return finished
@@ -222,8 +221,11 @@ class Collector:
 
     def _compute_quiet_rounds(self, offered_count: int) -> float:
         """Return the pause after which no further offer is expected, if `offered_count` authors have offered."""
-        is_complete = offered_count >= max(self._context.state.join_totals.member_count, 2 * self._batch_size)
-        return 0.0 if is_complete and self._tasks.epochs is None else _QUIET_ROUNDS
+        state, totals = self._context.state, self._context.state.join_totals
+        # The map of joins can lag behind the offers and the account.
+        has_all_joins = state.get_weight_units(self._stripe_index) <= totals.weight_units_by_generation.total()
+        is_complete = offered_count == totals.member_count >= 2 * self._batch_size and has_all_joins
+        return _BURST_ROUNDS if is_complete and self._tasks.epochs is None else _QUIET_ROUNDS
 
     def _has_burst_passed(self) -> bool:
         clock, count = self._context.clock, len(self._pending)
@@ -274,20 +276,22 @@ class Collector:
         self._history.record_capable(offers)
         is_early = self._context.clock.now < closes_at and not self._have_offers_ended(closes_at)
         has_postponed = False
-        for kind, group in _group_by_kind(_omit_duplicate_retries(offers), self._min_count).items():
+        for kind, group in group_offers(offers, self._min_count).items():
             if self._tasks.epochs is not None and len(self._drafts) >= _MAX_DRAFT_COUNT:
                 break
             if kind.needs_full_batch and len(group) < self._min_count:
                 continue
-            parts = self._split_offers(kind, group, self._min_count)
+            parts, fast_draft = self._split_offers(kind, group, self._min_count), None
             for part in (each for offers in parts if offers for each in self._separate_slowest(offers)):
                 if not self._try_admit_collection(kind, part):
                     has_postponed = True
-                    continue
-                draft = self._open_draft(kind, part)
-                if self._context.clock.now < closes_at and not draft.is_slow:
-                    draft.closes_at = closes_at
-                self._start_collection(draft, self._withhold_reserve(part) if is_early and draft.is_open else part)
+                elif fast_draft and kind.lane is not Lane.STEP and self._tasks.epochs is None:
+                    self._start_collection(fast_draft, part)
+                else:
+                    if not (draft := self._open_draft(kind, part)).is_slow:
+                        fast_draft = draft
+                        draft.closes_at = closes_at if self._context.clock.now < closes_at else -math.inf
+                    self._start_collection(draft, self._withhold_reserve(part) if is_early and draft.is_open else part)
         self._burst_sample = -math.inf, 0, False
         self.round_count += self._started_at == self._context.clock.now
         if has_postponed:
@@ -341,26 +345,29 @@ class Collector:
         """Start a collection for the offers that have arrived since the last one of `draft`, or close it."""
         min_count = self._context.settings.min_aggregation_count
         if len(self._pending) < min_count:
-            if not draft.running or self._context.clock.is_due(draft.closes_at):
+            if all(each.is_slow for each in draft.running) or self._context.clock.is_due(draft.closes_at):
                 draft.closes_at = -math.inf
             return
         is_last = self._have_offers_ended(draft.closes_at) or not self._may_await_offers(draft)
         if not (is_last or self._has_burst_passed()):
             return
         offers, self._burst_sample = self._select_additions(draft), (-math.inf, 0, False)
-        update_count = sum(each.has_update for each in offers)
         if is_last:
-            draft.closes_at = -math.inf
-        if (update_count or len(offers)) >= min_count:
-            self._start_collection(draft, offers if is_last else self._withhold_reserve(offers))
+            is_full = (sum(each.has_update for each in offers) or len(offers)) >= min_count
+            for part in filter(None, separate_slow_offers(offers, self._min_count) if is_full else ()):
+                self._start_collection(draft, part)
+            if not is_full or self._context.clock.is_due(draft.closes_at):
+                draft.closes_at = -math.inf
+        elif len(fast := [each for each in offers if not each.is_slow]) >= 2 * self._batch_size:
+            self._start_collection(draft, self._withhold_reserve(fast))
 
     def _may_await_offers(self, draft: BlockDraft) -> bool:
         return True
 
     def _select_additions(self, draft: BlockDraft) -> list[EntryOffer]:
-        fast, version = (each for each in self._pending.values() if not each.offer.is_slow), self._get_version()
-        offers = [each.offer for each in fast if each.version is version or self._recheck_offer(each, version)]
-        return _group_by_kind(_omit_duplicate_retries(offers), self._min_count).get(draft.offer_kind, [])
+        pending, version = self._pending.values(), self._get_version()
+        offers = [each.offer for each in pending if each.version is version or self._recheck_offer(each, version)]
+        return group_offers(offers, self._min_count).get(draft.offer_kind, [])
 
     def _finish_collection(self, draft: BlockDraft, finished: OpenCollection, result: Sum) -> None:
         clock, timeout_s = self._context.clock, finished.collection.straggler_timeout_s
@@ -369,12 +376,9 @@ class Collector:
         may_be_late = timeout_s is not None and clock.now >= finished.started_at + timeout_s
         lost = self._history.record_outcome(finished.offers, finished.batches, result.manifest, may_be_late=may_be_late)
         # A lost step has the next block, and a single batch has had two attempts.
-        is_first_loss = not finished.retry_count and len(finished.batches) > 1 and not draft.is_slow
-        if (
-            lost
-            and self._tasks.epochs is None
-            and (finished.collection.keeps_members or (is_first_loss and draft.offer_kind.lane is not Lane.STEP))
-        ):
+        is_first_loss = not finished.retry_count and len(finished.batches) > 1 and not finished.is_slow
+        may_retry = is_first_loss and draft.offer_kind.lane is not Lane.STEP and self._tasks.epochs is None
+        if lost and (may_retry or finished.collection.keeps_members):
             self._start_collection(draft, lost, finished.retry_count + 1)
 
     def _take_block(self, draft: BlockDraft) -> tuple[OpenCollection, Sum]:
@@ -398,12 +402,13 @@ class Collector:
     def _start_collection(self, draft: BlockDraft, offers: Sequence[EntryOffer], retry_count: int = 0) -> None:
         context, collection, epochs = self._context, draft.collection, self._tasks.epochs
         is_first = not (draft.running or draft.finished or retry_count)
+        is_slow = any(each.is_slow for each in offers)
         draft.author_ids.update(each.author.peer_id for each in offers)
         draft.extended_at = draft.extended_at if retry_count else context.clock.now
         self._collection_count += 1
         collection_id = collection.collection_id if is_first else context.rng.getrandbits(63)
         collection = replace(collection, collection_id=collection_id, sequence_number=self._collection_count)
-        if epochs is None and not draft.is_slow:
+        if epochs is None and not is_slow:
             timeout_count, keeps_members = self._plan_stragglers(draft, offers, retry_count)
             needs_tunnel = any(each.capability is Capability.RELAYED and not each.author.address for each in offers)
             timeout_s = (timeout_count + _ROUTE_TIMEOUTS * needs_tunnel) * context.connections.timeouts.base_s
@@ -419,7 +424,7 @@ class Collector:
         now = context.clock.now
         draft.running = [
             *draft.running,
-            OpenCollection(collection, task, offers, batches, holders, draft.is_slow, now, retry_count),
+            OpenCollection(collection, task, offers, batches, holders, is_slow, now, retry_count),
         ]
         for offer in offers:
             self._pending.pop(self._get_key(offer), None)
@@ -449,49 +454,3 @@ class Collector:
         for holder, request in zip(holders[1:], plans[1:], strict=True):
             context.calls.start_call(holder, request)
         return self._tasks.start_holder(plans[0]), holders
-
-
-def _omit_duplicate_retries(offers: Sequence[EntryOffer]) -> Sequence[EntryOffer]:
-    """Two copies of a disk can offer one entry. A batch takes only one of them, so both must not count towards it."""
-    is_retry = [bool(each.kind.needs_full_batch and each.kind.doubted_ids) for each in offers]
-    if not any(is_retry):
-        return offers
-    by_author_id: dict[int, list[EntryOffer]] = {}
-    kept = []
-    for has_doubts, offer in sorted(zip(is_retry, offers, strict=True), key=lambda each: each[0]):
-        author_ids = offer.manifest.list_author_ids()
-        rivals = (each for key in author_ids for each in by_author_id.get(key, ()))
-        if not (has_doubts and any(each.manifest.overlaps(offer.manifest) for each in rivals)):
-            kept.append(offer)
-            for key in author_ids:
-                by_author_id.setdefault(key, []).append(offer)
-    return kept
-
-
-def _group_by_kind(offers: Sequence[EntryOffer], min_count: int) -> dict[UploadKind, list[EntryOffer]]:
-    """Retries that need a full batch form one group whatever they doubt, since they might never fill one otherwise.
-
-    The offers that fill it become tentative with them, so it takes only as many as it must.
-    """
-    groups: dict[UploadKind, list[EntryOffer]] = {}
-    retries = [each for each in offers if each.kind.needs_full_batch and each.kind.doubted_ids]
-    for kind, run in groupby(offers, attrgetter("kind")):
-        if not (kind.needs_full_batch and kind.doubted_ids):
-            groups.setdefault(kind, []).extend(run)
-    # Trainers differ in whether they wait for a full batch. Those that do need the others to fill it.
-    step_kind = next((kind for kind in groups if kind.lane is Lane.STEP), UploadKind(Lane.STEP))
-    held, others = (groups.get(replace(step_kind, needs_full_batch=each), []) for each in (True, False))
-    if held and len(held) + len(fast := [each for each in others if not each.is_slow]) >= min_count:
-        held += fast
-        others[:] = [each for each in others if each.is_slow]
-    if retries:
-        others = groups.setdefault(UploadKind(retries[0].kind.lane, needs_full_batch=True), [])
-        count = max(0, min_count - len(retries))
-        count = len(others) if len(others) - count < min_count else count
-        doubted_ids = tuple(sorted({key for each in retries for key in each.kind.doubted_ids}))
-        kind = replace(
-            retries[0].kind, doubted_ids=doubted_ids, is_replacement=any(each.kind.is_replacement for each in retries)
-        )
-        groups[kind] = retries + others[:count]
-        del others[:count]
-    return groups

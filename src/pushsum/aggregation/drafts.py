@@ -12,8 +12,10 @@ from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.offers import EntryOffer
 from pushsum.wire.messages.trees import BatchPlan
 
-# Once most authors are summed, their block waits for the others this long, or as long as they have taken.
-_MAX_WAIT_ROUNDS = 2.5
+# Once most authors are summed, their block waits for the others for this fraction of the time that they have taken.
+_WAIT_FRACTION = 0.5
+# It waits at least this long after it took its last offers, or this long for slow authors, which may only be starved.
+_MIN_WAIT_ROUNDS, _MIN_SLOW_WAIT_ROUNDS = 2.75, 0.1
 
 
 @dataclass(frozen=True, slots=True)
@@ -65,9 +67,16 @@ class BlockDraft:
         if result.manifest and any(each.is_stopping for each in collection.offers):
             self.write_at = min(self.write_at, clock.now + clock.period_s / 2)
         elif self.total.manifest and _count_offers(self.finished) > _count_offers(self.running):
-            wait_s = max(_MAX_WAIT_ROUNDS * clock.period_s, clock.now - self.opened_at)
-            self.write_at = min(self.write_at, clock.now + wait_s)
+            self._limit_wait(clock, self.extended_at + _MIN_WAIT_ROUNDS * clock.period_s)
         return True
+
+    def is_due(self, clock: Clock) -> bool:
+        """Return whether `take_block` must follow."""
+        if self.is_open:
+            return clock.is_due(self.write_at)
+        if self.total.manifest and all(each.is_slow for each in self.running):
+            self._limit_wait(clock, clock.now + _MIN_SLOW_WAIT_ROUNDS * clock.period_s)
+        return not self.running or clock.is_due(self.write_at)
 
     def take_block(self) -> tuple[OpenCollection, Sum]:
         """Return the last finished collection, under the id of the first, and the sum of all. The rest go on."""
@@ -75,7 +84,11 @@ class BlockDraft:
         # Holders have the block's mass only if it is that of their collection.
         holders = last.holders if len(self.finished) == 1 else ()
         self.finished, self.total, self.write_at, self.closes_at = [], Sum(), math.inf, -math.inf
+        self.is_slow = self.is_slow or (bool(self.running) and all(each.is_slow for each in self.running))
         return replace(last, collection=self.collection, holders=holders), total
+
+    def _limit_wait(self, clock: Clock, min_time: float) -> None:
+        self.write_at = min(self.write_at, max(min_time, clock.now + _WAIT_FRACTION * (clock.now - self.opened_at)))
 
 
 def _count_offers(collections: Sequence[OpenCollection]) -> int:

@@ -16,6 +16,8 @@ from pushsum.wire.messages.collections import Collection
 _MIN_ELAPSED_RATIO, _MAX_ELAPSED_RATIO = 0.75, 3.0
 # What it grows by is at most this, so that a straggler delays the others by under 4 rounds.
 _MAX_EXTENSION_ROUNDS = 1.5
+# The straggler timeout of a live member grows to at most this many base timeouts.
+_MAX_LIVE_TIMEOUTS = 2.25
 # What each level adds to that wait, in base timeouts.
 _LEVEL_TIMEOUTS = 1 / 16
 
@@ -38,20 +40,22 @@ class StragglerWatch:
     def is_overdue(self, answered_count: int, pending_count: int, *, is_alive: bool = False) -> bool:
         """Return whether `pending_count` calls are late, if `answered_count` similar ones have been answered.
 
-        If one of their callees `is_alive`, the straggler timeout is at least a base timeout.
+        If one of their callees `is_alive`, the straggler timeout grows by a base timeout, since a few dropped
+        members may lack a full batch. If the level above drops them all first, they have one.
         """
         clock, connections = self._context.clock, self._context.connections
         if self._timeout_s is None or not pending_count:
             return False
-        level_s = _LEVEL_TIMEOUTS * connections.timeouts.base_s
+        base_s = connections.timeouts.base_s
+        level_s = _LEVEL_TIMEOUTS * base_s
         if self._deadline is None:
             if answered_count < pending_count:
                 return False
-            elapsed_s, fraction = clock.now - self._started_at, min(1.0, self._timeout_s / connections.timeouts.base_s)
+            elapsed_s, fraction = clock.now - self._started_at, min(1.0, self._timeout_s / base_s)
             extension_s = fraction * (_MAX_ELAPSED_RATIO - _MIN_ELAPSED_RATIO) * elapsed_s
             wait_s = _MIN_ELAPSED_RATIO * elapsed_s + min(extension_s, _MAX_EXTENSION_ROUNDS * clock.period_s)
             self._deadline = clock.now + wait_s + self._timeout_s + self._level * level_s
-        deadline = self._deadline + is_alive * max(0.0, connections.timeouts.base_s - self._timeout_s)
+        deadline = self._deadline + is_alive * min(max(0.0, _MAX_LIVE_TIMEOUTS * base_s - self._timeout_s), base_s)
         # After a pause of this peer, replies may be waiting in its sockets.
         return clock.is_due(max(deadline, clock.now - connections.requests.uptime_s + level_s))
 

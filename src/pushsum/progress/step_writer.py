@@ -168,7 +168,8 @@ class StepWriter(Collector):
         return bool(draft.running)
 
     def _select_additions(self, draft: BlockDraft) -> list[EntryOffer]:
-        offers, projection = super()._select_additions(draft), draft.collection.kind.projection
+        offers = [each for each in super()._select_additions(draft) if not each.is_slow]
+        projection = draft.collection.kind.projection
         late_ids = self._find_late_author_ids(offers)
         offers = [each for each in offers if each.author.peer_id not in late_ids]
         if projection is not None:
