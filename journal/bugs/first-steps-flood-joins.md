@@ -15,5 +15,6 @@ Two options were dropped. Counting the branch's authors without saving the mark 
 
 **Test.** `tests/protocol/test_first_steps_of_a_fleet.py`.
 
-**Cost.** Fewer than `min_aggregation_count` trainers among 32 members now wait for others, as the promise requires. `trainer_count` rises only once a first step is published.
+**Cost.** Fewer than `min_aggregation_count` trainers among 32 members now wait for others. In 0.5, 3 trainers beside 29 members that never train published at once; now they never do ([H19](H19-step-wait-takes-13-rounds.md)).
+A bounded wait would expose the first steps of a fleet that starts slowly, so a timed-out wait names the cause instead. `trainer_count` rises only once a first step is published.
 A peer that has missed all blocks of a generation may not count the phones that trained only in that one. A step weight that is not near the joined weight is still flooded, since `pushsum peers` must show it.

@@ -46,3 +46,10 @@ def test_a_wait_for_an_estimate_does_not_advance_the_core(open_peer, call_counts
         with pytest.raises(PeerTimeoutError):
             peer.wait_for_estimate(mixed_after=receipt, timeout_s=0.001)
     assert call_counts["advance"] < 10
+
+
+def test_the_timeout_of_a_wait_names_the_missing_batch(open_peer):
+    peer = open_peer(listen=None)
+    receipt = peer.submit_update(create_model(1.0), update_id="held")
+    with pytest.raises(PeerTimeoutError, match="waits for a masked batch"):
+        peer.wait_for_estimate(mixed_after=receipt, timeout_s=0.01)

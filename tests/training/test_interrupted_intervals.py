@@ -153,3 +153,10 @@ def test_an_interrupt_during_the_last_save_does_not_abandon_it(monkeypatch, swar
     monkeypatch.setattr(Waiter, "run_call", run_call)
     getattr(phone.trainer, method_name)()
     assert read_trained_distance(swarm) == pytest.approx(3)
+
+
+@pytest.mark.parametrize("policy", ["hold", "upload"])
+def test_a_trainer_logs_that_its_step_lacks_a_batch(monkeypatch, caplog, policy):
+    swarm = create_swarm("abc", small_batch_policy=policy, min_aggregation_count=3)
+    Phone(monkeypatch, swarm, "a").take_steps(3)
+    assert caplog.text.count("min_aggregation_count authors at the same time (member_count=3") == (policy == "hold")

@@ -2,7 +2,7 @@
 
 from pushsum.core.share_core import ShareCore
 from pushsum.errors import InvalidInputError, StaleUpdateError, UpdateConflictError
-from pushsum.results import Receipt
+from pushsum.results import Receipt, Status
 
 
 def find_receipt(core: ShareCore, mixed_after: Receipt | str) -> Receipt:
@@ -35,10 +35,21 @@ def describe_wait(update_index: int) -> str:
     return f"the peer has not mixed since update {update_index}" if update_index else "the peer has no current estimate"
 
 
+def describe_batch_wait(status: Status) -> str | None:
+    """Return the likely cause of a timeout if a current peer has an update that waits for a masked batch."""
+    if not (status.is_waiting_for_batch and status.is_current):
+        return None
+    return (
+        "an update waits for a masked batch, which can need min_aggregation_count authors at the same time "
+        f"(member_count={status.member_count}, trainer_count={status.trainer_count})"
+    )
+
+
 def describe_connectivity(core: ShareCore, now: float) -> str:
     status = core.get_status(now)
     description = f"phase {status.phase!r}, {status.contact_count} contacts, {status.connection_count} connections"
     description += "".join(f"; seed {seed}: {failure}" for seed, failure in core.list_seed_failures().items())
+    description += f"; {cause}" if (cause := describe_batch_wait(status)) else ""
     return f"{description}; last refusal: {status.last_refusal}" if status.last_refusal else description
 
 

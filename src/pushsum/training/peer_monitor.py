@@ -1,6 +1,7 @@
 """What the trainer knows about its peer: its status, its estimate and its unpublished step, with bounded waits."""
 
 import contextlib
+import logging
 from collections import Counter
 from collections.abc import Callable, Sequence
 from functools import partial
@@ -11,6 +12,7 @@ from pushsum.errors import PeerTimeoutError, PeerUnavailableError, StaleUpdateEr
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema
 from pushsum.peer.peer import Peer
+from pushsum.peer.waits import describe_batch_wait
 from pushsum.results import Estimate, Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.training.interruption import CallInterruptedError, Waiter
@@ -22,6 +24,7 @@ _MIN_READ_INTERVAL_ROUNDS = 0.5
 # A step on a slow link, or in a batch that is not full, extends a wait by up to this fraction of K rounds.
 _MAX_WAIT_EXTENSION = 0.75
 _MIN_RECONNECTION_TIMEOUT_S = 3.0
+_logger = logging.getLogger(__name__)
 
 
 class SavedStep(NamedTuple):
@@ -198,6 +201,8 @@ class PeerMonitor:
             if timeout_s <= 0:
                 self._has_timed_out = True
                 self._counters["mix_timeouts"] += 1
+                if timeout_rounds and (cause := describe_batch_wait(self.status)):
+                    _logger.warning("the last step is not published after mix_timeout_rounds: %s", cause)
             else:
                 self.refresh_state(estimate=self._poll_estimate(timeout_s))
 
