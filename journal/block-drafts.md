@@ -7,7 +7,7 @@ average took 89 s, of which [46 were those two waits](where-the-time-goes.md). G
 
 ## Figures
 
-All are simulated, one run for each seed. "Before" is the commit before this design. "After" also has other changes made since, so no row isolates one rule.
+All are simulated, one run for each seed. "Before" is the commit before this design. "After" also has other changes made since, so no row isolates one rule. The runs precede the fixes of P543, which lengthened the timeouts below 640 trainers.
 
 | Workload | Before | After |
 |---|---|---|
@@ -18,7 +18,7 @@ All are simulated, one run for each seed. "Before" is the commit before this des
 | The reference average at 200 peers with 30 s rounds, if 3% are starved and save up to 16 s late: seconds; MB; blocks | 49.0, 46.5 and 51.5; 12.95, 13.08 and 13.47; 8 | 37.5, 34.0 and 37.5; 12.99, 13.11 and 13.52; 8 |
 | `suspend` among 80 peers with plain updates, of which two vanish in each round: median and longest of 30, in rounds | 3.5 and 10.0 | 1.5 and 3.0 |
 
-On real processes, ten trainers beside one on 64 kbit/s waited 2.8 rounds, and up to 85 before.
+On real processes, ten trainers beside one on 64 kbit/s waited 3.3 rounds, and up to 85 before.
 
 ## Options
 

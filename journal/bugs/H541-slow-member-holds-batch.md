@@ -4,7 +4,7 @@
 
 **Cause.** A batch had no deadline for a member that answered pings, and the authors of an open collection could join no other. Nor did holders have a rule for each other.
 
-**Fix.** Every level [drops a callee that is late beside the others](../block-drafts.md). The ten now wait under 4 rounds at 64 kbit/s. Slow collections no longer count against the limit on fast ones.
+**Fix.** Every level [drops a callee that is late beside the others](../block-drafts.md). The ten now wait 3.3 rounds at 64 kbit/s. Slow collections no longer count against the limit on fast ones.
 
 **Test.** `test_a_member_on_a_slow_link_holds_nobody_and_is_published_later` and `test_steps_go_on_without_a_silent_callee_at_any_level` in `tests/protocol/test_block_drafts.py`.
 

@@ -14,7 +14,7 @@ from pushsum.progress import step_author, step_writer
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.trees import HolderRequest, SumRequest
-from tests.protocol.faults import pause_at_first, record_messages
+from tests.protocol.faults import expect_failure, pause_at_first, record_messages
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -250,7 +250,8 @@ def test_recent_fast_authors_aggregate_the_batches_of_slow_ones(monkeypatch, col
     assert are_published(swarm, slow)
 
 
-def test_a_few_left_over_steps_wait_for_the_authors_of_the_last_block():
+def test_a_few_left_over_steps_wait_for_the_authors_of_the_last_block(monkeypatch):
+    monkeypatch.setattr(step_author.StepAuthor, "needs_full_batch", True)
     swarm, names = create_fleet(20)
     few, most = names[:3], names[3:]
     for name in most:
@@ -279,7 +280,7 @@ def test_slow_steps_add_a_block_only_to_every_third_round(monkeypatch, collectio
     assert Counter(each.is_slow for each in collections) == {False: 9, True: 3}
 
 
-def test_a_round_of_steps_starts_once_all_trainers_are_back(collections):
+def test_a_round_of_steps_starts_once_all_trainers_are_back(fleet_rules):
     swarm, names = create_fleet(9)
     train_rounds(swarm, names, 1)
     swarm.run_rounds(0.5)
@@ -354,3 +355,31 @@ def test_late_offers_share_the_block_although_the_owner_lacks_their_joins(monkey
     assert swarm.run_rounds(0.6, lambda: are_published(swarm, names))
     assert sum_counter(swarm, "blocks_settled") == block_count + 1
     assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize(
+    "is_large", [False, pytest.param(True, marks=expect_failure("H544: a dropped last step has no full batch"))]
+)
+def test_a_short_pause_costs_no_step_its_batch(monkeypatch, is_large):
+    if is_large:
+        monkeypatch.setattr(step_writer, "_STRAGGLER_BATCH_COUNT", 0)
+    monkeypatch.setattr(step_author.StepAuthor, "needs_full_batch", True)
+    swarm, names = create_fleet(21)
+    for name in names:
+        submit_ones(swarm, name, as_step=True)
+    device = pause_at_first(swarm, MemberRequest)
+    swarm.run_rounds(0.6)
+    device.resume()
+    assert swarm.run_rounds(0.3, lambda: are_published(swarm, names))
+
+
+def test_a_burst_of_more_trainers_than_the_last_block_had_is_not_split():
+    swarm, names = create_fleet(7)
+    train_rounds(swarm, names[:4], 1)
+    swarm.run_rounds(0.5)
+    for group in (names[:4], names[4:]):
+        for name in group:
+            submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(0.15)
+    swarm.run_rounds(2)
+    assert (sum_counter(swarm, "step_blocks_settled"), sum_counter(swarm, "exposed_uploads")) == (2, 0)

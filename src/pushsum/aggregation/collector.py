@@ -221,11 +221,14 @@ class Collector:
 
     def _compute_quiet_rounds(self, offered_count: int) -> float:
         """Return the pause after which no further offer is expected, if `offered_count` authors have offered."""
+        is_complete = offered_count >= 2 * self._batch_size and self._have_all_offered(offered_count)
+        return _BURST_ROUNDS if is_complete else _QUIET_ROUNDS
+
+    def _have_all_offered(self, offered_count: int) -> bool:
+        """The map of joins can lag behind the offers and the account."""
         state, totals = self._context.state, self._context.state.join_totals
-        # The map of joins can lag behind the offers and the account.
         has_all_joins = state.get_weight_units(self._stripe_index) <= totals.weight_units_by_generation.total()
-        is_complete = offered_count == totals.member_count >= 2 * self._batch_size and has_all_joins
-        return _BURST_ROUNDS if is_complete and self._tasks.epochs is None else _QUIET_ROUNDS
+        return offered_count == totals.member_count and has_all_joins and self._tasks.epochs is None
 
     def _has_burst_passed(self) -> bool:
         clock, count = self._context.clock, len(self._pending)

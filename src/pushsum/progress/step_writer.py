@@ -34,6 +34,8 @@ _LATE_INTERVAL_ROUNDS = 6
 # A round waits for this fraction of the last block's authors, until a round after that block, or half a round if
 # most are back. Otherwise the trainers would split into groups, each with its own blocks. A short pause then suffices.
 _RETURNED_FRACTION, _RETURNED_QUIET_ROUNDS = 3 / 4, 0.1
+# That holds for this long after the block.
+_STEADY_ROUNDS = 3
 # It waits this long for a block that is still being collected.
 _MAX_OVERLAP_ROUNDS = 2
 # While there are blocks of fast steps, those of slow ones are this far apart.
@@ -42,7 +44,7 @@ _SLOW_INTERVAL_ROUNDS = 3
 _OPEN_ROUNDS = 0.1
 # A dropped step only waits for the next block. So the straggler timeout is a base timeout for this many batches, and
 # falls to this fraction as more authors would wait.
-_STRAGGLER_BATCH_COUNT, _MIN_STRAGGLER_TIMEOUTS = 1, 1 / 8
+_STRAGGLER_BATCH_COUNT, _MIN_STRAGGLER_TIMEOUTS = 8, 1 / 8
 
 
 class StepWriter(Collector):
@@ -67,6 +69,8 @@ class StepWriter(Collector):
         self.late_collected_at = -math.inf
         # Of the last block of fast steps: its time, its authors plus the offers that it left, and the fast trainers.
         self._written_at, self._expected_count, self._trainer_count = -math.inf, 0, 0
+        # Whether its steps needed a full batch, or had no masks.
+        self._are_steps_held = False
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
         # `Timeouts.request_s` as of the last advance, since it is too costly to compute for each offer.
         self._request_s = context.connections.timeouts.request_s
@@ -123,9 +127,15 @@ class StepWriter(Collector):
             self._write_block(successor.incarnation, Sum(), 1.0)
 
     def _compute_quiet_rounds(self, offered_count: int) -> float:
-        quiet_rounds = super()._compute_quiet_rounds(offered_count)
-        min_count = max(_RETURNED_FRACTION * self._expected_count, self._context.settings.min_aggregation_count)
-        if not self._expected_count or offered_count < min_count or self._tasks.epochs is not None:
+        clock, quiet_rounds = self._context.clock, super()._compute_quiet_rounds(offered_count)
+        min_count = self._context.settings.min_aggregation_count
+        if offered_count < min_count or self._tasks.epochs is not None:
+            return quiet_rounds
+        if self._replica.progress.branches and self._have_all_offered(offered_count):
+            return 0.0
+        # The last block predicts the next only in steady training, and the offers that this misses must not be exposed.
+        is_steady = self._expected_count >= min_count and clock.now < self._written_at + _STEADY_ROUNDS * clock.period_s
+        if not (is_steady and self._are_steps_held) or offered_count < _RETURNED_FRACTION * self._expected_count:
             return quiet_rounds
         if offered_count >= max(self._expected_count, self._trainer_count):
             slow_count = sum(each.offer.is_slow for each in self._pending.values())
@@ -180,6 +190,7 @@ class StepWriter(Collector):
         if not draft.is_slow and draft.total.manifest:
             self._written_at, self._expected_count = self._context.clock.now, len(draft.author_ids) + len(self._pending)
             self._trainer_count = self._count_fast_trainers()
+            self._are_steps_held = draft.offer_kind.needs_full_batch or not self._min_count
         return super()._take_block(draft)
 
     def _plan_stragglers(self, draft: BlockDraft, offers: Sequence[EntryOffer], retry_count: int) -> tuple[float, bool]:
