@@ -11,9 +11,9 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from pushsum.aggregation.uploader import Uploader
+from pushsum.aggregation.uploader import PUBLIC_SEED, Uploader
 from pushsum.codec import masked_sums
-from pushsum.codec.masked_sums import MaskedSum
+from pushsum.codec.masked_sums import MaskedSum, MaskedUpload
 from pushsum.compression import rows
 from pushsum.compression.projection import get_projector
 from pushsum.training import corpus, next_word
@@ -37,6 +37,8 @@ class Batch:
     # By member. The payloads are its upload, and then its refinements.
     extents: dict = field(default_factory=dict)
     payloads: dict = field(default_factory=lambda: defaultdict(list))
+    # That of the last member's own mask, which it reveals once all uploads have arrived.
+    mask_seed: bytes = b""
 
 
 class Recording:
@@ -61,6 +63,8 @@ class Recording:
         if isinstance(body, MemberReply):
             batch = self.batches.setdefault(argument.collection_id, Batch(self.round_index, argument))
             batch.extents[name] = body.extent
+        elif argument.is_unmasking:
+            (self.batches[argument.collection.collection_id].mask_seed,) = payloads
         else:
             batch = self.batches[argument.collection.collection_id]
             batch.batch_format = argument.masks.batch_format
@@ -70,14 +74,19 @@ class Recording:
         """Return the table's rows in the sum of the uploads and refinements of `names`. Other stripes are NaN."""
         stripe, projection = self.stripes[batch.collection.stripe_index], batch.collection.kind.projection
         projector = projection and get_projector(self.schema, stripe, projection)
-        total = MaskedSum(projector.bounds if projector else stripe.bounds, batch.batch_format)
+        bounds = projector.bounds if projector else stripe.bounds
+        total = MaskedSum(bounds, batch.batch_format)
         uploads, *refinements = zip(*(batch.payloads[name] for name in names), strict=True)
         for payload in uploads:
             total.add_upload(payload)
         if len(names) == PHONE_COUNT:
-            for payloads in refinements:
-                assert total.find_wrapped_frames()
-                for payload in payloads:
+            seeds = PUBLIC_SEED, batch.mask_seed
+            closing_upload = MaskedUpload(np.zeros(bounds[-1]), bounds, batch.batch_format, seeds)
+            total.add_upload(closing_upload.encode())
+            for index, payloads in enumerate(refinements):
+                frame_bitmap = total.find_wrapped_frames()
+                assert frame_bitmap
+                for payload in (closing_upload.encode_refinement(index, frame_bitmap), *payloads):
                     total.add_refinement(payload)
             assert not total.find_wrapped_frames()
         values = np.full(self.schema.size, np.nan)
