@@ -78,7 +78,13 @@ def test_coding_keeps_every_bit(dtype):
 
 
 def test_vectors_and_matrices_without_a_negative_value_get_no_grid():
-    for shape, values in [((2**21,), [1.0, -1.0]), ((2**15, 64), [1.0, 1e-9])]:
+    for shape in [(2**21,), (2**15, 64)]:
         schema = TensorSchema.from_tensors({"scale": np.zeros(shape, np.float32)})
         stripe = split_model(schema)[0]
-        assert choose_grids(schema, stripe, np.resize(values, stripe.size), np.ones(stripe.size), 4.0, 3e-4) == ()
+        assert choose_grids(schema, stripe, np.resize([1.0, 1e-9], stripe.size), np.ones(stripe.size), 4.0, 3e-4) == ()
+
+
+def test_a_vector_gets_a_grid_only_in_a_model_without_a_matrix():
+    tensors = {"scale": np.zeros(2**21, np.float32)}
+    assert choose_first_grids(tensors | {"w": np.zeros((64, 64), np.float32)}, 0.25) == ()
+    assert len(choose_first_grids(tensors, 0.25)) == 1
