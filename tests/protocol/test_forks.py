@@ -116,7 +116,8 @@ def test_the_updates_of_an_author_whose_join_a_fork_has_dropped_are_not_magnifie
     assert get_value(swarm, "d") == pytest.approx(1 + (15 + 5 * 2.0) / 10, abs=0.01)
 
 
-def test_two_copies_that_reach_the_same_height_both_keep_their_updates():
+def heal_two_copies_of_equal_height():
+    """Return a swarm in which "a" and "z" run with one peer id, and have each published another update."""
     swarm = create_swarm("abc", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
     set_owner(swarm, "a")
     swarm.devices["a"].stop()
@@ -130,6 +131,24 @@ def test_two_copies_that_reach_the_same_height_both_keep_their_updates():
     swarm.run_rounds(8)
     assert swarm.devices["b"].state.replica.accounts[0].heights == swarm.devices["c"].state.replica.accounts[0].heights
     swarm.network.heal()
+    swarm.run_rounds(15)
+    return swarm
+
+
+@pytest.mark.parametrize("stopped_name", "az")
+def test_two_copies_that_reach_the_same_height_both_keep_their_updates(stopped_name):
+    swarm = heal_two_copies_of_equal_height()
+    assert [get_value(swarm, name) for name in "abcz"] == pytest.approx([4.0] * 4, rel=1e-3)
+    swarm.devices[stopped_name].stop()
+    assert_converges_to(swarm, 4.0)
+
+
+@expect_failure("H751: two running snapshots keep one peer id, and each replaces the other's connections")
+def test_two_copies_that_run_side_by_side_keep_their_connections():
+    swarm = heal_two_copies_of_equal_height()
+    dial_count = sum_counter(swarm, "dials")
+    swarm.run_rounds(10)
+    assert sum_counter(swarm, "dials") - dial_count < 10 * len(swarm.devices)
     assert_converges_to(swarm, 4.0)
 
 
