@@ -11,6 +11,7 @@ from pushsum.base.arrays import Buffer
 from pushsum.base.documents import DocumentKind, SignedDocument
 from pushsum.base.phases import FINAL_PHASES, Throttle
 from pushsum.core import writer
+from pushsum.core.life_cycle import TRANSITIONS, Event
 from pushsum.core.share_core import ShareCore
 from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState
 from pushsum.errors import CorruptDataError, PeerStateError, StaleUpdateError, StepQueueFullError, StorageError
@@ -260,7 +261,8 @@ class Device:
 
     def cancel_handover(self) -> None:
         def cancel(core: ShareCore, now: float) -> None:
-            if self.is_handing_over:
+            # A throttled peer reports the phase "suspending" too, but only the end of its throttle cancels that.
+            if core.node.run_state in TRANSITIONS[Event.CANCEL]:
                 self._log_event("cancel the handover:", core.describe_handover_blocker())
                 core.cancel_handover(now)
 
