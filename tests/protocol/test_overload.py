@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from pushsum.overlay.connections import Connections
 from pushsum.testing.simulator.processor import Processor
 from tests.protocol.faults import get_counters, is_published, record_messages
 from tests.protocol.support import (
@@ -94,3 +95,28 @@ def test_the_cpu_time_of_batches_delays_an_update():
         return latency_s
 
     assert measure_latency_s(0.0) + 1 < measure_latency_s(0.2) < 100
+
+
+@pytest.mark.parametrize("lost_count", [0, 2])
+def test_a_peer_with_a_budget_of_one_handshake_retries_every_address(monkeypatch, lost_count):
+    swarm = create_swarm("a")
+    seed_names, lost_names = ["a", "seed"], [f"lost{index}" for index in range(lost_count)]
+    for name in lost_names:
+        add_peer(swarm, name)
+    swarm.add_host("seed", [])
+    add_peer(swarm, "b", seeds=seed_names)
+    assert_converges_to(swarm, 1.0)
+    swarm.run_rounds(5)
+    for name in ("a", *lost_names):
+        swarm.devices[name].stop()
+    swarm.run_rounds(10)
+    addresses, open_dial = set(), Connections._open_dial
+
+    def record_dial(connections, address):
+        addresses.add(address)
+        open_dial(connections, address)
+
+    monkeypatch.setattr(Connections, "has_handshake_budget", property(lambda each: not each.is_dialing))
+    monkeypatch.setattr(Connections, "_open_dial", record_dial)
+    swarm.run_rounds(40)
+    assert addresses == {f"{name}:7400" for name in seed_names + lost_names}

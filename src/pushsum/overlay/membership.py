@@ -65,6 +65,7 @@ class Membership(OverlayComponent):
         self._indirect: dict[str | None, Contact] = {}
         self.rendezvous = saved.rendezvous
         self._seed_index = self._rng.randrange(len(self.seeds) or 1)
+        self._retry_order = self._retry_lost_addresses, self._retry_seeds
         # Addresses to shuffle with once they answer.
         self._dialed: set[str | None] = set()
         self._sent_ids: list[int] = []
@@ -248,9 +249,25 @@ class Membership(OverlayComponent):
             self._send_shuffle(self._rng.choice(tunnels))
 
     def _retry_addresses(self, count: int) -> None:
+        """Retry up to `count` lost addresses and `count` seeds. Those that use up the handshake budget go last next."""
+        first, second = self._retry_order
+        had_budget = self._connections.has_handshake_budget
+        first(count)
+        if had_budget and not self._connections.has_handshake_budget:
+            self._retry_order = second, first
+        second(count)
+
+    def _lacks_budget_for(self, address: str) -> bool:
+        return self._connections.dials.has_failed(address) and not self._connections.has_handshake_budget
+
+    def _retry_lost_addresses(self, count: int) -> None:
         for _ in range(min(count, len(self._lost))):
+            if self._lacks_budget_for(self._lost[0]):
+                return
             self._lost.append(self._lost.pop(0))
             self._shuffle_with(self._lost[-1])
+
+    def _retry_seeds(self, count: int) -> None:
         # Every peer has the same seeds, so one with a full view retries only those that may be in a separate swarm.
         cutoff = self._clock.now - _SEED_RECHECK_ROUNDS * self._clock.period_s
         seeds = [
@@ -266,8 +283,10 @@ class Membership(OverlayComponent):
         # Dials that are under way count, if the next seed can be a further one.
         max_count = _MAX_SEED_DIAL_COUNT - dial_count * (len(self.seeds) > _MAX_SEED_DIAL_COUNT)
         for _ in range(min(count, len(seeds), max_count)):
+            if self._lacks_budget_for(seed := seeds[(self._seed_index + 1) % len(seeds)]):
+                return
             self._seed_index += 1
-            self._shuffle_with(seeds[self._seed_index % len(seeds)])
+            self._shuffle_with(seed)
 
     def _shuffle_with(self, address: str | None, peer_id: int | None = None) -> None:
         peer_id = self._get_answerer(address) if peer_id is None else peer_id
