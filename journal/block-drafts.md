@@ -53,4 +53,4 @@ A dropped subtree is retried by other aggregators. **What remains:** a parent or
 ## Not done
 
 - **The pacing of small plain blocks stays,** from 64 members, which include sleeping phones. No peer knows how many others are awake but idle, and without the rule a trickle of updates costs four times the blocks.
-- **Full links gain nothing (H1, H3).** If one batch takes 7 rounds of its aggregator's link, `suspend` takes 8 to 20 rounds, and took 6 to 22. Of 700 seeds of the fault search, two missed a deadline on slow links (541067 and 542120).
+- **Full links gain nothing (H1, H3).** If one batch takes 7 rounds of its aggregator's link, `suspend` takes 8 to 20 rounds, and took 6 to 22. Of 1,050 seeds of the fault search on four commits, four missed a deadline with slow peers (541067, 542120, 543141 and 544144). In 541198, a step counted in one stripe after a change of origin, which is not traced further.
