@@ -114,9 +114,9 @@ def test_an_update_counts_once_if_its_author_leaves_while_its_owner_is_absent(mi
     assert check_audit(swarm).departed_weight == 1
 
 
-def create_fork_with_lost_upload(names, mixing, keeps_identity):
+def create_fork_with_lost_upload(names, mixing, keeps_identity, seed=0):
     """Return a swarm in which z, a copy of the owner a, has only met b. The target is 3, with the stopped d."""
-    swarm = create_swarm(names, stripe_count=1, mixing=mixing)
+    swarm = create_swarm(names, stripe_count=1, mixing=mixing, seed=seed)
     stop_with_lost_upload(swarm, "d", "a")
     swarm.add_host("z", "b")
     swarm.network.set_partition("ac")
@@ -130,16 +130,18 @@ def create_fork_with_lost_upload(names, mixing, keeps_identity):
 @pytest.mark.parametrize("events", ["", "z:leave", "z:suspend", "z:leave b:suspend"])
 @for_each_restore_of_an_owner
 def test_an_upload_counts_once_if_its_author_meets_a_copy_of_its_owner(keeps_identity, events, mixing):
-    swarm = create_fork_with_lost_upload("abcde", mixing, keeps_identity)
-    for event in events.split():
-        apply_event(swarm, *event.split(":"))
-    swarm.devices["d"].start()
-    assert_converges_to(swarm, 2.0, "de")
-    swarm.network.heal()
-    for device in swarm.devices.values():
-        if device.node is None:
-            device.start()
-    assert_settles_at(swarm, 3.0, 5)
+    # After a leave, about one seed in six heals the fork without a visible loss.
+    for seed in range(5 if keeps_identity else 1):
+        swarm = create_fork_with_lost_upload("abcde", mixing, keeps_identity, seed)
+        for event in events.split():
+            apply_event(swarm, *event.split(":"))
+        swarm.devices["d"].start()
+        assert_converges_to(swarm, 2.0, "de")
+        swarm.network.heal()
+        for device in swarm.devices.values():
+            if device.node is None:
+                device.start()
+        assert_settles_at(swarm, 3.0, 5)
 
 
 @for_each_mixing
