@@ -43,7 +43,8 @@ Each figure is one run of 14 or 16 rounds, and gives a fast peer's steps a round
 | 24, 2.1M, 10 Mbit/s | 3 at a tenth | Not run | 1.00; and 0.70 while other swarms shared its cores |
 | 40, 32,768, 20 Mbit/s | 4 at a tenth | Not run | 1.00, also for the slow ones |
 
-No fast peer was a leaf in any of about 3,900 samples. With 2.1M parameters, the model moved 1.6% and 2.8% further than the receipts said, which we did not trace. One peer on 64 kbit/s left no record in either version, and both made 1.00 beside it.
+No fast peer was a leaf in any of about 3,900 samples. With 2.1M parameters, the model moved 1.6% and 2.8% further than the check of the receipts said. That check was wrong: two slow peers joined after training had begun, and it divided the earlier scales by the final weight.
+With the weight that had joined at each publication, the receipts match the move if a slow peer's join took 0.6 or 2 rounds to spread, which was not recorded. Two real peers show the same error with a late join, and none without. One peer on 64 kbit/s left no record in either version, and both made 1.00 beside it.
 If such a peer saves its first step together with ten fast ones, theirs are published after 2.3 rounds.
 
 ## Sources

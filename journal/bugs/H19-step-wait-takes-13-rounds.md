@@ -43,3 +43,11 @@ after that block, and the difference is their weighted sum. That is a sum of too
 | Let `suspend` return without publishing | It promises that the update counts on another disk. `close` already stops at once, and keeps the update. |
 
 So with too few authors, Privacy and Progress exclude each other, and the settings choose one.
+
+### A test of that argument
+
+A language model tried to break it. It holds for fewer than 8 authors, but **it does not cover authors that take turns.** On real processes under `hold`, four peers saved an update and stopped, and then four others saved one.
+Eight authors had an unpublished update, and nothing was published in 15 rounds. With the first four still running, all eight were.
+
+That case has a fix on paper: each author leaves one additive share with each of two running peers, which publish once they hold eight authors' shares. `suspend` could then return with the update on other disks, although it would not count yet.
+Those two peers together could read every such update, and the loss of either disk would lose its shares. It is a new protocol, and was not attempted.

@@ -22,3 +22,14 @@ A group with 8 fast trainers does not wait.
 With `f < 8` fast trainers, each block [needs](H19-step-wait-takes-13-rounds.md#why-the-rest-has-no-fix) steps of `8 - f` slow ones, and a step counts in one block. If `s` slow trainers each make `r` steps a round,
 there are at most `s * r / (8 - f)` blocks a round. With 7 fast trainers and one that is ten times slower, that is 0.1. A fast trainer goes on training meanwhile, and its next step has that progress.
 The bound rises with `s`. We did not measure how near the schedule comes to it for large `s`.
+
+### A test of that argument
+
+A language model tried to break it. The bound holds, but **`r` is fixed only for a slow link.** A slow processor can save a step after fewer local steps. Eight real processes ran 40 rounds under `hold`, and one's local steps took ten times as long.
+
+| `steps_per_update` of the fast trainers, and of the slow one | A fast trainer's updates | Exposed uploads |
+|---|---|---|
+| 10, 10 | 5 | 0 |
+| 10, 1 | 39 | 0 |
+
+Each row is one run. A trainer does not lower that setting by itself. Its shorter step has less data, so it hides the other seven less. We did not measure that, or the perplexity.
