@@ -47,6 +47,17 @@ No fast peer was a leaf in any of about 3,900 samples. With 2.1M parameters, the
 With the weight that had joined at each publication, the receipts match the move if a slow peer's join took 0.6 or 2 rounds to spread, which was not recorded. Two real peers show the same error with a late join, and none without. One peer on 64 kbit/s left no record in either version, and both made 1.00 beside it.
 If such a peer saves its first step together with ten fast ones, theirs are published after 2.3 rounds.
 
+A tester put one of 13 real trainers behind a kernel token bucket, with 131,072 parameters and 5 s rounds. Each figure is one run, before or during the fix for [H771](bugs/H771-every-source-replaced.md), and gives a fast peer's steps a round.
+
+| That peer's link | Rounds | Steps a round |
+|---|---|---|
+| 20 Mbit/s, like the others | 20 | 1.00 |
+| 64 kbit/s from the start | 20 | 1.00 |
+| Only its downloads at 64 kbit/s | 20 | 0.98; 0.70 if it is an owner |
+| Only its uploads at 64 kbit/s | 20 | 0.70 and 0.50; [H772](bugs/H772-slow-uplink.md) |
+| It falls to 64 kbit/s twice, for 4 rounds each | 20 | 0.95 |
+| It falls for good in round 5 | 40 to 45 | 0.86 and 0.95; [0.60 and 0.67 if it is an owner](bugs/H14-slow-idle-owner.md#with-accounts) |
+
 ## Sources
 
 A download is reviewed every quarter of a round, and moves if its source is three times slower than the peer's own part of its link. A fast peer waits up to a round for a fast source that is busy.

@@ -77,7 +77,7 @@ class Replica:
         # What the callee had reported.
         self._requested = Version()
         # When the open download is next compared with other sources, and when the first of `_busy` refused.
-        self._review_at = self._refused_at = -math.inf
+        self._review_at = self._requested_at = self._refused_at = -math.inf
         # Whether the next request asks for whole accounts, because this peer's blocks are another branch.
         self._has_fork = False
         # The last result of `version`.
@@ -266,6 +266,7 @@ class Replica:
         return is_fast, not neighbor.connection.is_relayed, -download_count, self._context.rng.random()
 
     def _request_blocks(self, source: Neighbor) -> None:
+        self._requested_at = self._context.clock.now
         self._review_at = self._context.clock.now + self._slow_sources.review_interval_s
         self._context.clock.schedule(self._review_at)
         self._requested = source.versions[self._stripe.index]
@@ -318,6 +319,7 @@ class Replica:
         try:
             if isinstance(call.reply, CatchUpReply):
                 self._first_download.finish()
+                self._slow_sources.record_download(self._context.clock.now - self._requested_at)
                 self._install_reply(call.reply, call.payloads)
                 if self.accounts.heights != previous.heights and self.accounts.has_duplicate_entry():
                     self._report_fork("an entry of that directory is final in two accounts, and counts twice")

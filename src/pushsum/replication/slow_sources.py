@@ -14,6 +14,8 @@ from pushsum.wire.messages.shares import CallBody
 _REVIEW_ROUNDS, _MIN_REVIEW_S = 0.25, 0.5
 # A peer that has not measured its own link tries another source after this time, which doubles with each attempt.
 _UNCOMPARED_ROUNDS = 1
+# A download is prompt if it takes fewer review intervals than this.
+_PROMPT_REVIEW_COUNT = 2
 _RETENTION_ROUNDS = 30
 _MAX_SOURCE_COUNT = 64
 
@@ -25,6 +27,8 @@ class SlowSources:
         self._context = context
         # By peer id, until when it counts as slow.
         self._slow_until = BoundedDict[int, float](_MAX_SOURCE_COUNT)
+        # The sources that were replaced before their reply had arrived, since the last prompt download.
+        self._unanswered_count = 0
 
     @property
     def review_interval_s(self) -> float:
@@ -55,16 +59,27 @@ class SlowSources:
         progress = calls.get_progress(call)
         if progress is None or progress.remaining_s < self.review_interval_s:
             return False
-        if has_reported_slow or self._was_slow(peer_id):
+        if has_reported_slow:
             return True
-        if (load := calls.download_meter.load).bytes_per_s:
+        # An inline reply shows no progress, and crosses this peer's link even if its call is cancelled.
+        if not progress.bytes_per_s and progress.duration_s < self.review_interval_s * (2**self._unanswered_count - 1):
+            return False
+        if self._was_slow(peer_id):
+            is_slow = True
+        elif (load := calls.download_meter.load).bytes_per_s:
             is_slow = load.bytes_per_s >= SLOW_RATIO * progress.bytes_per_s * load.partner_count
         else:
             attempt_count = sum(map(self._was_slow, self._slow_until))
             is_slow = progress.duration_s >= _UNCOMPARED_ROUNDS * 2**attempt_count * clock.period_s
-        if is_slow:
+        if is_slow and not self._was_slow(peer_id):
             self._slow_until.put(peer_id, clock.now + _RETENTION_ROUNDS * clock.period_s)
+        self._unanswered_count += is_slow and not progress.bytes_per_s
         return is_slow
+
+    def record_download(self, duration_s: float) -> None:
+        """A prompt download shows that the replaced sources were slow, and not this peer's link."""
+        if duration_s < _PROMPT_REVIEW_COUNT * self.review_interval_s:
+            self._unanswered_count = 0
 
     def _was_slow(self, peer_id: int) -> bool:
         return self._context.clock.now < self._slow_until.get(peer_id, -math.inf)
