@@ -25,5 +25,5 @@
 **What remains.** The measurement takes 1.4 to 6 rounds and the heartbeat up to 2.3 more, so the delay can exceed 4 rounds, once. A swarm's first step block still waits for every neighbor's blocks (25 rounds in that case),
 since a model without them could be another origin, whose steps are dropped.
 
-On real processes behind a kernel token bucket, an owner that fell to 64 kbit/s during training stopped 12 fast trainers for 15 or 16 rounds, in two runs with 131,072 parameters. Before links were measured, one run lost about 27.
+On real processes behind a kernel token bucket, an owner that fell to 64 kbit/s during training stopped 12 fast trainers for 12 to 16 rounds, in three runs with 131,072 parameters. Before links were measured, one run lost about 27.
 All its payloads were inline. We infer that its partners had therefore measured no rate to compare with, and that no payload took the whole round that counts without one.

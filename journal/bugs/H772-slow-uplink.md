@@ -8,3 +8,5 @@ Each run had 10 dropped stragglers and 12 or 14 failed batches, and that trainer
 **Cause.** Not fully traced. Its uploads of 31 kB are inline, and only chunked payloads measure the upload direction. It was a leaf only for a part of each run, and kept uploading in the fast trainers' batches, which waited for it.
 
 **Left to try.** The caller of an inline reply knows its rate, and could report it to the callee, as it does for a chunked one. The simulator has no asymmetric link, so it cannot show the delay.
+
+**Test.** The inline case of `tests/rpc/test_slow_uplink.py` is an expected failure.
