@@ -62,3 +62,15 @@ def test_a_step_is_not_added_to_only_six_other_changes(last_value):
         swarm.submit_update(name, {"w": np.full(128, value)}, as_step=True)
     swarm.run_rounds(5)
     assert sum_counter(swarm, "exposed_steps") == 0
+
+
+@pytest.mark.parametrize("zero_count", [8, 16, 24])
+def test_repeated_steps_of_zeros_keep_no_other_step_from_a_full_batch(zero_count):
+    swarm = create_swarm(NAMES, workload=FixedWorkload({"w": np.zeros(128)}), stripe_count=1)
+    swarm.run_rounds(8)
+    for update_index in range(1, 4):
+        for index, name in enumerate(NAMES):
+            swarm.submit_update(name, {"w": np.full(128, float(index >= zero_count))}, as_step=True)
+        swarm.run_rounds(1.2)
+        assert all(get_node(swarm, name).engine.is_update_published(update_index) for name in NAMES)
+    assert sum_counter(swarm, "exposed_steps") == 0

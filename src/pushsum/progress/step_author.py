@@ -186,6 +186,8 @@ class StepAuthor:
         self._is_slow = offerer.is_slow
         rms = predict_sparse_rms(context.state, self._stripe.index, combine_rms(self._limit_entries(entries)))
         needs_all_rows = any(each.has_remainder for each in entries)
+        # Otherwise the owner would count steps of zeros towards a batch, which would then publish only those.
+        offer = replace(offer, has_update=not entries or self._has_update(entries))
         return replace(offer, may_lend=self._may_lend(), step_levels=encode_levels(rms), needs_all_rows=needs_all_rows)
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
@@ -216,15 +218,17 @@ class StepAuthor:
         # In pairs, the upload can be the rest of a step.
         mass = terms[0].compute_mass()
         commit = partial(self._commit_upload, entries, collection.kind.projection, self.log.remainder)
-        # Zeros hide no other step, and need no batch to hide them.
-        has_update = not all(each.is_zero for each in entries) or len(self.log.remainder) > 0
         integers = integers if part.is_whole else None
-        upload = Upload(kind, header, mass, has_update, commit, terms, updated, extent, integers)
+        upload = Upload(kind, header, mass, self._has_update(entries), commit, terms, updated, extent, integers)
         return replace(
             upload,
             record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
             grid_steps=self._list_own_steps(self._limit_entries(entries), collection.kind.projection),
         )
+
+    def _has_update(self, entries: list[StepEntry]) -> bool:
+        """Zeros hide no other step, and need no batch to hide them."""
+        return not all(each.is_zero for each in entries) or len(self.log.remainder) > 0
 
     def _list_own_steps(self, entries: list[StepEntry], projection: Projection | None) -> tuple[float, ...]:
         """Return the grid step of each segment, or 0 if all members share its grid or it must not be rounded down."""
