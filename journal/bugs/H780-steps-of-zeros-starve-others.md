@@ -8,6 +8,6 @@
 
 **Fix.** The offer says so too, and the owner fills its batches with the other steps. In both runs, every trainer then published 12 steps.
 
-**Still open.** From the code, `StepWriter` counts steps of zeros when it separates slow trainers from fast ones and draws lenders. A slow step can therefore wait for as long as zeros fill its group.
+Zeros also filled the group of slow trainers, which then got no lenders: 3 slow trainers beside 9 with zeros published nothing in 16 rounds. Only the other steps count there now, and each of the 3 published 3.
 
-**Test.** `test_repeated_steps_of_zeros_keep_no_other_step_from_a_full_batch` in `tests/protocol/test_first_steps_of_a_fleet.py`.
+**Test.** `test_repeated_steps_of_zeros_keep_no_other_step_from_a_full_batch` and `test_a_slow_step_gets_lenders_although_slow_steps_of_zeros_fill_its_group` in `tests/protocol/test_first_steps_of_a_fleet.py`.

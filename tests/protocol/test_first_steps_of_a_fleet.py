@@ -8,7 +8,7 @@ from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.reports import JoinList, JoinsRequest
 from tests.protocol.faults import record_messages
-from tests.protocol.support import FixedWorkload, create_swarm, get_node, submit_update, sum_counter
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, submit_update, sum_counter
 
 NAMES = [f"p{index}" for index in range(MIN_PRIVATE_MEMBER_COUNT)]
 
@@ -74,3 +74,18 @@ def test_repeated_steps_of_zeros_keep_no_other_step_from_a_full_batch(zero_count
         swarm.run_rounds(1.2)
         assert all(get_node(swarm, name).engine.is_update_published(update_index) for name in NAMES)
     assert sum_counter(swarm, "exposed_steps") == 0
+
+
+def test_a_slow_step_gets_lenders_although_slow_steps_of_zeros_fill_its_group():
+    swarm = create_swarm(NAMES[:22], workload=FixedWorkload({"w": np.zeros(128)}), stripe_count=1)
+    for name in NAMES[22:]:
+        add_peer(swarm, name, None, slowdown=4.0)
+    swarm.run_rounds(20)
+    update_counts = dict.fromkeys(NAMES, 0)
+    for _ in range(60):
+        for name, count in update_counts.items():
+            if not count or get_node(swarm, name).engine.is_update_published(count):
+                swarm.submit_update(name, {"w": np.full(128, float(name not in NAMES[22:-1]))}, as_step=True)
+                update_counts[name] += 1
+        swarm.run_rounds(0.25)
+    assert update_counts[NAMES[-1]] > 2 and sum_counter(swarm, "exposed_steps") == 0

@@ -254,7 +254,8 @@ class StepWriter(Collector):
             return [fast, slow]
         if self._count_fast_trainers() < min_count:
             return [slow + fast]
-        if 0 < len(slow) < min_count and (lenders := self._draw_lenders(fast, min_count - len(slow))):
+        slow_count = sum(each.has_update for each in slow) or len(slow)
+        if 0 < slow_count < min_count and (lenders := self._draw_lenders(fast, min_count - slow_count)):
             lender_ids = {each.author.peer_id for each in lenders}
             fast, slow = [each for each in fast if each.author.peer_id not in lender_ids], slow + lenders
         return [each for each in (fast, slow) if len(each) >= min_count]
