@@ -90,6 +90,13 @@ class Collector:
         return bool(self._drafts)
 
     @property
+    def is_awaiting_updates(self) -> bool:
+        """Whether its offers wait for others that would hide them. Their draft opens within two rounds."""
+        clock, pending = self._context.clock, list(self._pending.values())
+        is_recent = bool(pending) and clock.now < pending[0].first_at + 2 * clock.period_s
+        return is_recent and not self._drafts and self._may_get_more_updates([each.offer for each in pending])
+
+    @property
     def is_mostly_pending(self) -> bool:
         """Whether no more authors are in its collections than wait for one."""
         return sum(len(each.author_ids) for each in self._drafts) <= len(self._pending)

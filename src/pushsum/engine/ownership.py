@@ -214,6 +214,9 @@ class Ownership:
         is_urgent = successor is not None and situation.capability <= Capability.SLOW < successor.capability
         is_urgent |= situation.capability is Capability.UNAVAILABLE
         is_urgent |= relief is not None and all(each.is_mostly_pending for each in term.collectors)
+        if successor and not (relief or is_urgent) and term.step_writer.is_awaiting_updates:
+            # A successor would start that wait again.
+            successor = None
         if successor is not None and (is_urgent or not any(each.is_collecting for each in term.collectors)):
             self._start_transfer(successor.contact)
         # A block of an isolated peer would show its own updates to everyone.
