@@ -1,12 +1,15 @@
 """A collection goes on without a late member, aggregator or holder, whose authors join a later batch."""
 
+from collections import defaultdict
+
 import pytest
 
 from pushsum.progress import step_author, step_writer
+from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.trees import HolderRequest, SumRequest
 from tests.protocol.faults import pause_at_first
-from tests.protocol.support import are_published, create_swarm, submit_update, sum_counter, wait_until
+from tests.protocol.support import are_published, create_swarm, list_owners, submit_update, sum_counter, wait_until
 
 
 @pytest.fixture
@@ -75,6 +78,32 @@ def test_plain_updates_share_one_block_although_a_callee_times_out(body_type):
     assert sum_counter(swarm, "exposed_uploads") == 0
     # Only the batch that has begun to upload does so again.
     assert sum_counter(swarm, "repeated_uploads") == 10 * (body_type is MassRequest)
+
+
+def test_only_the_batch_of_a_member_that_pauses_in_its_upload_is_repeated():
+    swarm = create_swarm([f"peer{index}" for index in range(40)], stripe_count=1, marker_count=96)
+    owners, names_by_batch_id, paused_names = list_owners(swarm), defaultdict(set), []
+
+    def record_upload_request(sender, receiver, message):
+        if isinstance(body := find_body(message), MassRequest):
+            names_by_batch_id[body.masks.batch_id] |= {sender, receiver}
+            if not paused_names and receiver not in owners:
+                paused_names.append(receiver)
+                swarm.devices[receiver].pause()
+        return message
+
+    swarm.network.intercept = record_upload_request
+    receipts = {name: submit_update(swarm, name, 1.0) for name in swarm.devices}
+    wait_until(swarm, lambda: paused_names)
+    swarm.run_rounds(1.8)
+    swarm.devices[paused_names[0]].resume()
+    wait_until(swarm, lambda: are_published(swarm, receipts))
+    paused_batch, repeated_batch = (each for each in names_by_batch_id.values() if paused_names[0] in each)
+    # The owner can aggregate the second attempt.
+    assert paused_batch <= repeated_batch <= paused_batch | set(owners)
+    for name, device in swarm.devices.items():
+        assert device.get_status().counters.get("repeated_uploads", 0) == (name in paused_batch)
+    assert sum_counter(swarm, "exposed_uploads") == 0
 
 
 def test_plain_updates_go_on_without_a_callee_that_stays_silent(swarm):
