@@ -17,7 +17,7 @@ from pushsum.replication import replica
 from tests.engine.test_step_compression import Training, measure_error, read_remainder, submit_correction
 from tests.engine.test_step_compression import fine_rounding as fine_rounding
 from tests.engine.test_step_compression import use_small_limits as use_small_limits
-from tests.protocol.faults import ignore_step_offers
+from tests.protocol.faults import expect_failure, ignore_step_offers
 
 
 def change_settings(training, **settings):
@@ -144,8 +144,9 @@ def test_an_author_that_learns_of_its_step_from_a_whole_branch_keeps_its_unsent_
     assert read_remainder(author).any() and measure_error(training, slice(None)) < 1e-3
 
 
+@pytest.mark.parametrize("later_step_count", [0, pytest.param(3, marks=expect_failure("L522: changed rows are lost"))])
 def test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed(
-    fine_rounding, monkeypatch
+    fine_rounding, monkeypatch, later_step_count
 ):
     """Disk format 3 saved no projection, and an upgrade restarts all peers, which then serve only whole branches."""
     add_upload = step_remainder.add_sparse_upload
@@ -155,6 +156,9 @@ def test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_br
         lambda log, upload: add_upload(log, replace(upload, projection=Projection(b"", ()))),
     )
     training, author = stop_author_before_its_block(monkeypatch)
+    training.nodes.remove(author)
+    training.train(later_step_count)
+    training.nodes.append(author)
     for node in training.nodes:
         if node is not author:
             node.stop()

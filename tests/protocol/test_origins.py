@@ -117,6 +117,24 @@ def test_stripes_keep_the_same_origin_at_the_limit_of_the_step_counts():
     assert np.ptp(swarm.devices["a"].get_estimate().tensors["w"]) < 0.01
 
 
+@expect_failure("W790: only a stripe that has branches of both origins discards one")
+def test_a_step_counts_in_all_stripes_or_in_none_if_the_older_origin_has_a_branch_in_only_one():
+    swarm, _, _ = create_sides(0, 0)
+    # The step reaches only the stripe that its author owns.
+    drop_messages(swarm, OfferList)
+    submit_step(swarm, "b", 0.0)
+    swarm.run_rounds(3)
+    swarm.devices["b"].stop()
+    # `heal` also ends the loss of offers.
+    swarm.network.heal()
+    swarm.network.set_partition(set(OLD_NAMES))
+    train_peers(swarm, "x", 1)
+    wait_until(swarm, lambda: swarm.devices["y"].get_estimate().tensors["w"] == pytest.approx(-49.0, rel=1e-3))
+    swarm.network.heal()
+    swarm.run_rounds(40)
+    assert np.ptp(swarm.devices["a"].get_estimate().tensors["w"]) < 0.01
+
+
 @expect_failure("W283: the average of two initializations is no trained model, so one side's steps are dropped")
 def test_final_steps_from_both_of_two_origins_keep_their_scales():
     swarm, old_steps, new_steps = create_sides(1, 1)
