@@ -18,4 +18,4 @@ The replay of format 3 still drops the remainder, as its writer did. An author t
 
 **Still open.** Rows that later blocks have changed are dropped, as are all rows of a tensor whose grid has become coarser. In the test's small table, one further block leaves no row, so the fix helps mainly if the author upgrades before the others train again.
 
-**Test.** `test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed` in `tests/engine/test_step_remainder.py` replaces one whose model had no compressible row. The runs on real processes were not repeated.
+**Test.** `test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed` in `tests/engine/test_step_remainder.py` replaces one whose model had no compressible row. Its case with three later steps is expected to fail. The runs on real processes were not repeated.

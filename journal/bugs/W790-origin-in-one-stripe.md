@@ -1,0 +1,26 @@
+# W790: a step counts in only some stripes if the older of two origins has a branch in only some (open)
+
+**Found by.** The fault search, with seed 754162 and the basic faults, `steps` and `size_thresholds`.
+
+**Symptom.** `step stripes: host6/disk6 step1 counts only in the stripes [0, 1]`. Its receipt was final, with an exact scale above 0.
+
+**Trace.** The swarm has three stripes.
+
+| Time | Event |
+|---|---|
+| 4.9 s, 6.9 s | host0 writes the first blocks of stripes 1 and 2. Stripe 0 gets none. |
+| 7.5 s to 10.2 s | All peers stop twice. host0 loses its disk and joins again, and a partition begins. |
+| 13.4 s | The new host0 lacks the branch of stripe 2, and opens first branches in stripes 0 and 2. In stripe 1 it continues from the old origin. |
+| Afterwards | The two branches of stripe 2 meet, with 3 steps each. Their sketches of that stripe differ by 5.4%, and the limit is 2%. The older stays, and the step is discarded there. |
+
+The sketches probably differ because the two origins average different sets of joins, whose models differ in this workload. That was not traced.
+
+**Cause.** Only a merge discards steps, and a stripe merges only its own branches. `model_sketch` gives all stripes the same verdict on one pair of origins ([W283](W283-second-origin.md)),
+but stripes 0 and 1 never had that pair. They had already published the step, which is the limit that [W660](W660-discarded-step-in-a-later-stripe.md) names.
+
+**Effect.** The peers agree, but on a model whose stripes have different steps. If the initial models differ, its stripes come from different networks.
+It takes two first branches with incompatible origins, of which the winner has reached only some stripes. The step counts need not be near the ratio of 2.
+
+**Not fixed.** A stripe would have to discard a branch because of another stripe's merge. That is the single verdict that W283 describes and has not built, and it changes replication and receipts. No fix was tried.
+
+**Test.** `test_a_step_counts_in_all_stripes_or_in_none_if_the_older_origin_has_a_branch_in_only_one` in `tests/protocol/test_origins.py` is scripted, and expected to fail. It ends with -49 in one stripe and 1 in the other.
