@@ -51,6 +51,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [1,000 full-size peers](thousand-full-size-peers.md) | Do the bytes and rounds hold on many machines? |
 | | [20,000 peers](twenty-thousand-peers.md) | Does the whole fleet converge, also through faults? |
 | | [Where the time goes](where-the-time-goes.md) | Why does an average take 30 times the limit? |
+| | [20,000 trainers](twenty-thousand-trainers.md) | Do they make a step a round, and what stands in the way? |
 | Reference | [Baseline](baseline.md) | What do float32 shares and textbook push-sum cost? |
 | | [Figures of 0.1](figures-of-0.1.md), *replaced* | What did the first protocol cost? |
 | | [Measuring persistent groups](group-measurements.md), *replaced* | Which targets does the second protocol meet, and which does it miss? |

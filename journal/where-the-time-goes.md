@@ -1,5 +1,7 @@
 # Where does the time of an average go?
 
+This entry is about 0.5. [A later one](twenty-thousand-trainers.md) has the same tables after collections stopped waiting.
+
 **Most of it is waiting for other peers.** With 20,000 peers and 5M parameters, the last peer has the average after **89 s**, and the limit is about **3 s**.
 A peer computes for 1.9 s, and its link is busy for 3.6 s. The rest is the owners' wait for offers, and a tree that waits for its slowest member.
 
