@@ -15,7 +15,7 @@ from tests.protocol.support import FixedWorkload, add_peer, create_swarm, list_o
 
 NAMES, SIZE = "abcdef", 1024
 MODEL = {"v": np.full(SIZE, -1.0), "w": np.full(3 * SIZE, -1.0)}
-SHORT_WAIT = expect_failure("known limit: under 32 trainers, only a peer with a budget waits for a full batch")
+SHORT_WAIT = expect_failure("known limit: under 32 members, only a peer with a budget waits for a full batch")
 for_each_budget = pytest.mark.parametrize("has_budget", [True, pytest.param(False, marks=SHORT_WAIT)])
 
 
@@ -60,6 +60,28 @@ def test_steps_wait_for_members_that_train_slowly(has_budget):
     swarm.run_rounds(10)
     assert min(device.get_status().mixed_update_index for device in swarm.devices.values()) == 4
     assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_first_steps_with_a_budget_wait_if_the_members_can_fill_a_batch():
+    swarm, _ = create_trainers(has_budget=True)
+    swarm.run_rounds(12)
+    for name in NAMES:
+        submit_steps(swarm, name)
+        swarm.run_rounds(4 * (name < "d"))
+    wait_for_agreement(swarm)
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize("phone_count", [3, 5])
+def test_first_steps_with_a_budget_wait_while_phones_keep_joining(phone_count):
+    swarm = create_swarm("a", workload=FixedWorkload(MODEL), stripe_count=1, min_aggregation_count=5)
+    for name in NAMES[1 : 1 + phone_count]:
+        add_peer(swarm, name, None, has_budget=True)
+        swarm.run_rounds(1)
+        submit_steps(swarm, name)
+        swarm.run_rounds(4)
+    wait_for_agreement(swarm)
+    assert sum_counter(swarm, "exposed_uploads") == (3 if phone_count == 3 else 0)
 
 
 @pytest.mark.parametrize(("earlier_step_count", "idle_rounds", "step_count"), [(0, 16, 3), (2, 45, 3), (0, 16, 1)])

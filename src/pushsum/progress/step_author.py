@@ -1,5 +1,6 @@
 """The trainer's side of one stripe: it offers and uploads its steps."""
 
+import math
 from dataclasses import dataclass, replace
 from functools import partial, reduce
 from itertools import takewhile
@@ -40,10 +41,10 @@ from pushsum.roster.owners import OwnerTracker
 from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.offers import EntryOffer, Offerer
 
-# With this many trainers, full batches are frequent enough that every step waits for one.
-MIN_PRIVATE_TRAINER_COUNT = 32
-# With this many members too, since the first steps of a fleet precede any count of its trainers.
+# With this many members, every step waits for a full batch. A fleet's first steps precede any count of its trainers.
 MIN_PRIVATE_MEMBER_COUNT = 32
+# With a budget and too few members for a batch, a step waits for more for this long after the last join.
+_GROWTH_WAIT_ROUNDS = 10
 # `round_to_fixed_point` keeps every step that is within these limits.
 _MIN_STEP, _MIN_STEP_RATIO = 2.0**-1000, 2.0**-46
 # A member that stops in a batch delays the others, so a peer whose last run ended with a step waits this long.
@@ -88,6 +89,8 @@ class StepAuthor:
         self._offer_at = activity.first_offer_times.setdefault(stripe_index, context.clock.now + wait_s)
         # The block count and whether the owner was lost, and the local time since which both are unchanged.
         self._stripe_state, self._unchanged_since = (replica.progress.step_block_count, False), 0.0
+        # The most members that this run has seen, and the time until which a step with a budget waits for more.
+        self._member_count, self._growing_until = max(1, context.state.join_totals.member_count), -math.inf
 
     @property
     def log(self) -> StepLog:
@@ -95,13 +98,12 @@ class StepAuthor:
 
     @property
     def needs_full_batch(self) -> bool:
-        settings, trainer_count = self._context.settings, self._context.state.join_totals.trainer_count
-        min_count = settings.min_aggregation_count
-        threshold = min_count if self._activity.has_budget else max(min_count, MIN_PRIVATE_TRAINER_COUNT)
-        return self._context.has_masked_batches and (
-            settings.small_batch_policy == "hold"
-            or trainer_count >= threshold
-            or self._context.state.has_member_count(max(min_count, MIN_PRIVATE_MEMBER_COUNT))
+        context, min_count = self._context, self._context.settings.min_aggregation_count
+        threshold = min_count if self._activity.has_budget else max(min_count, MIN_PRIVATE_MEMBER_COUNT)
+        return context.has_masked_batches and (
+            context.settings.small_batch_policy == "hold"
+            or context.state.has_member_count(threshold)
+            or not context.clock.is_due(self._growing_until)
         )
 
     @property
@@ -168,6 +170,7 @@ class StepAuthor:
         """Return the offer to send now, if any."""
         context, route = self._context, self._tracker.route
         self._drop_unusable_steps()
+        self._follow_member_count(is_stopping=offerer.is_stopping)
         stripe_state = self._replica.progress.step_block_count, route is None and self._replica.synced_at is not None
         if stripe_state != self._stripe_state:
             self._stripe_state, self._unchanged_since = stripe_state, context.clock.local_time
@@ -225,6 +228,15 @@ class StepAuthor:
             record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
             grid_steps=self._list_own_steps(self._limit_entries(entries), collection.kind.projection),
         )
+
+    def _follow_member_count(self, *, is_stopping: bool) -> None:
+        """Phones that are installed together train before all their joins have arrived. A stopping one cannot wait."""
+        clock, member_count = self._context.clock, self._context.state.join_totals.member_count
+        if member_count > self._member_count and self._activity.has_budget:
+            self._member_count = member_count
+            self._growing_until = clock.now + min(_GROWTH_WAIT_ROUNDS * clock.period_s, clock.staleness_limit_s / 4)
+        if is_stopping:
+            self._growing_until = -math.inf
 
     def _has_update(self, entries: list[StepEntry]) -> bool:
         """Zeros hide no other step, and need no batch to hide them."""
