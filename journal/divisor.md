@@ -15,7 +15,7 @@ and nothing that happens after the first block matters: no timeout, no stop and 
 
 | Part | Where | Rule |
 |---|---|---|
-| Base | `progress/activity.py` | An announcement records the branch's step count. The saved step keeps it, and its offers name it. |
+| Base | `progress/activity.py` | An announcement saves the branch's step count. The saved step keeps it, and its offers name it. |
 | History | `accounts/cohorts.py` | Each block records the weight in progress under the newest base of its steps, and the branch's header keeps 32 such entries. Folding two only raises a divisor. |
 | Owner's table | `progress/trainer_table.py` | A silent trainer stays for K rounds, but counts only in blocks with a step whose base it may share. A transfer passes the table on, and a change of settings keeps it. |
 | Weight | `limit_step_weight` | A step that is saved after a block with a step from its base or a later one counts with at most the weight that this block had reserved for it. |
@@ -49,7 +49,6 @@ The first four are mutants of `tests/model/step_model.py`. The counts are of 400
 - **An announcement is not acknowledged.** The fault search showed that a forwarder's suspend lost it, so it now goes to a random peer if its next hop is gone. One that is in transit at a stop waits for its repetition.
 - **A step can be saved with a weight above its announcement while the first block from its base is on its way,** or in the 2 rounds before its peer notices that it is cut off. It is immutable, and shares one divisor with its block. The owner raises that divisor until the steps from each base count only what was
   reserved for them. It ignores an excess of up to 0.1% of the cohort, or one phone of 20,000 that returns with such a step would shorten a round severalfold.
-- Progress that a trainer has deferred across a restart has the base of its new announcement, since stopping withdrew the old one.
 
 ## Cost
 

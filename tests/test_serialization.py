@@ -42,7 +42,7 @@ MEMBER_NAMES = {
         StepsUploaded
         EntriesCounted WitnessWaitChanged AccountRenamed
         JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent ForkPointsKept RivalInstalled
-        ForkPointsInherited""",
+        ForkPointsInherited StepAnnounced""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

@@ -1,4 +1,4 @@
-# W701: steps from one base exceeded their mean after a restart, a failover or a late rise of weight (partly fixed)
+# W701: steps from one base exceeded their mean after a restart, a failover or a late rise of weight
 
 **Found by.** An independent tester (a language model), on real processes. In each case two trainers had announced their steps rounds before the first was published.
 
@@ -6,16 +6,26 @@
 |---|---|---|---|
 | One trainer is paused, a block of an older base follows, and the owner stops | 2 times the mean | The heartbeat's weight omitted a silent trainer after any block. Since [H481](H481-varying-counts-slow-training.md), that block may record no cohort for its base. | The weight has all silent trainers with a pending step. |
 | One trainer is paused, and the owner restarts at once | 2 times | It resumed its role without a failover, and so reserved nothing. | It reserves the weight in its last run's heartbeat, which a neighbor reports. |
-| A trainer raises its weight and saves, while its peer is cut off or has yet to get the first block | 1.4 to 1.6 times | The step named the raised weight as announced, so the owner saw no excess. | Until its peer has that block, it names the least weight that it has announced. |
-| A trainer's peer process restarts during the step | 1.5 times | The base of an announcement is only in memory, so the step takes the present one. | None |
+| A trainer raises its weight and saves, while its peer is cut off or has yet to get the first block | 1.4 to 1.6 times | The step named the raised weight as announced, so the owner saw no excess. | A step's reserve is the least weight that was announced since its base. |
+| A trainer's peer process restarts during the step | 1.5 times | The base of an announcement is only in memory, so the step takes the present one. | The record `StepAnnounced` saves the bases, and the next run announces the step again. |
+| The same, with a `suspend` of the peer, and the first block comes meanwhile | 1.5 times | The stop withdrew the announcement, although the application went on. | A stopping peer keeps a step that has begun, and the owner takes it for silent at once. `Trainer.suspend` and `leave` withdraw it. |
+| The owner restarts after its heartbeat has expired, and before another has taken over | 2 times, in the simulator | No neighbor reported an expired heartbeat. | A report without a heartbeat has the last one's weight and age. |
 
-**Still open.**
+**The rise of a weight.** The first fix trusted a rise once the peer had the first block from the step's base. But that block may have been written before the rise arrived, and a paused peer showed 1.6 times the mean.
+An author cannot tell the two orders apart, so a rise for the same base is now neither trusted nor sent. The divisor thus reserves nothing that the step cannot use.
 
-- The restart of a trainer's peer. A fix must save the base with each announcement, or treat a `base` from before this run as the oldest cohort within K rounds. Neither was tried.
-- A rise that the first block overtakes counts whole, if the peer has that block when it saves the step, or if the step is its first. A paused peer showed it on real processes, with 1.6 times the mean.
-  The author would have to trust a rise only once a heartbeat from after it shows no such block, which would mute every rise in a step's last round. That was not tried.
-- An owner that restarts after its last heartbeat has expired, and before any other peer has taken over, reserves nothing. This is from the code.
+| Rejected | Why |
+|---|---|
+| A rise counts once a later heartbeat shows no such block | The heartbeat does not show that the rise has arrived, so the answer would depend on a timeout. |
+| The block lists the rises that it has counted | With weights that are assigned in each interval, that is thousands of ids a block. |
+| The owner remembers what it has reserved for each trainer | A failover loses that, and the fallback shortens a whole block. |
 
-**Cost.** After a failover, trainers that have vanished within K rounds shorten the steps of one base. A step whose weight rose in time shortens its block, or has its former weight, if it is saved while the first block is on its way, or with no connection.
+**Cost.**
 
-**Test.** `tests/protocol/test_unseen_announcements.py`, where the first two open cases are expected to fail.
+- One synced record for each announcement.
+- A step that misses the first block from its base counts with the weight from the start of its interval, even if a greater one was assigned in time.
+- A peer that is suspended or becomes dormant in the middle of a step shortens the steps of one base, as a step of zeros would. One that restarts without its application announces that step for up to K rounds, as one that keeps running does.
+- After a failover, trainers that have vanished within K rounds shorten the steps of one base.
+
+**Test.** `tests/protocol/test_unseen_announcements.py`. In the fault search, applications now outlast their peers, and the oracle keeps an announcement across a stop.
+That found one more case in 120 seeds: a wall clock that was set during the restart made the announcement expire. It now applies at any age to a step that names no `base`.

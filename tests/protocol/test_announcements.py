@@ -143,7 +143,8 @@ def test_a_heavier_step_that_is_saved_offline_does_not_take_the_share_of_a_later
 
 
 @pytest.mark.parametrize(
-    "delay_rounds", [1.05, pytest.param(0.05, marks=expect_failure("W321: no heartbeat has followed the announcement"))]
+    "delay_rounds",
+    [1.05, 0.15, pytest.param(0.05, marks=expect_failure("W321: no heartbeat has followed the announcement"))],
 )
 def test_an_announcement_outlasts_a_failover_while_its_trainer_is_paused(delay_rounds):
     swarm = start_swarm()

@@ -2,9 +2,9 @@
 
 import pytest
 
-from tests.protocol.faults import expect_failure, get_value
-from tests.protocol.support import restart_peer
-from tests.protocol.test_announcements import announce_steps, finish_jobs, start_swarm
+from tests.protocol.faults import get_value
+from tests.protocol.support import get_node, restart_peer, wait_until
+from tests.protocol.test_announcements import announce_steps, finish_jobs, save_steps, start_swarm
 
 
 def finish_paused_jobs(swarm):
@@ -42,9 +42,7 @@ def test_a_silent_trainer_outlasts_a_restart_of_the_owner():
     assert finish_paused_jobs(swarm) == pytest.approx(1)
 
 
-@pytest.mark.parametrize(
-    "delay_rounds", [0, pytest.param(3, marks=expect_failure("W701: the block arrives between the rise and the step"))]
-)
+@pytest.mark.parametrize("delay_rounds", [0, 3])
 def test_a_weight_that_rises_before_its_peer_knows_of_the_first_block_keeps_the_mean(delay_rounds):
     swarm = start_swarm()
     announce_steps(swarm, "a", 4.0)
@@ -61,12 +59,84 @@ def test_a_weight_that_rises_before_its_peer_knows_of_the_first_block_keeps_the_
     assert get_value(swarm, "owner") == pytest.approx(1)
 
 
-@expect_failure("W701: a peer keeps the base of an announced step only in memory")
-def test_a_step_keeps_its_base_if_its_peer_restarts_before_it_is_saved():
+def stop_peer(swarm, name, *, is_permanent=False):
+    device = swarm.devices[name]
+    device.hand_over(is_permanent=is_permanent)
+    wait_until(swarm, lambda: device.node is None)
+
+
+@pytest.mark.parametrize("is_suspended", [False, True])
+@pytest.mark.parametrize("is_first_block_earlier", [False, True])
+def test_a_step_keeps_its_base_if_its_peer_restarts_before_it_is_saved(is_suspended, is_first_block_earlier):
     swarm = start_swarm()
     announce_steps(swarm, "ab")
-    finish_jobs(swarm, "a")
-    restart_peer(swarm, "b")
+    swarm.run_rounds(0.5)
+    finish_jobs(swarm, "a" * is_first_block_earlier)
+    if is_suspended:
+        stop_peer(swarm, "b")
+    else:
+        swarm.devices["b"].stop(is_power_lost=True)
+    finish_jobs(swarm, "a" * (not is_first_block_earlier))
+    swarm.devices["b"].start()
     swarm.run_rounds(3)
     finish_jobs(swarm, "b")
     assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+def test_a_step_keeps_its_base_if_the_wall_clock_is_set_during_a_restart():
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    finish_jobs(swarm, "a")
+    restart_peer(swarm, "b", wall_error_s=20_000)
+    swarm.run_rounds(3)
+    finish_jobs(swarm, "b")
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+def test_a_restarted_peer_announces_its_next_step_beside_a_pending_one():
+    swarm = start_swarm()
+    swarm.network.set_offline("b", True)
+    save_steps(swarm, "b", value=0.0)
+    announce_steps(swarm, "b")
+    swarm.network.set_offline("b", False)
+    restart_peer(swarm, "b")
+    swarm.run_rounds(8)
+    announce_steps(swarm, "a")
+    finish_jobs(swarm, "ab")
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_a_stopped_peer_divides_only_steps_from_a_base_that_its_announced_step_may_share(is_permanent):
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(0.5)
+    stop_peer(swarm, "b", is_permanent=is_permanent)
+    for index in range(2):
+        announce_steps(swarm, "a")
+        finish_jobs(swarm, "a")
+        assert get_value(swarm, "owner") == pytest.approx(index + (1 if is_permanent else 0.5))
+
+
+def test_an_announcement_expires_while_its_peer_is_stopped():
+    swarm = start_swarm()
+    announce_steps(swarm, "b")
+    stop_peer(swarm, "b")
+    swarm.run_rounds(swarm.config.settings.staleness_limit_rounds + 1)
+    swarm.devices["b"].start()
+    swarm.run_rounds(3)
+    finish_jobs(swarm, "a")
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+def test_a_silent_trainer_outlasts_a_restart_of_the_owner_after_its_heartbeat_has_expired(monkeypatch):
+    swarm = start_swarm()
+    pause_announced_trainer(swarm)
+    swarm.devices["owner"].stop()
+    with monkeypatch.context() as patches:
+        for name in "acd":
+            patches.setattr(get_node(swarm, name).engine._stripes[0].ownership, "_take_role", lambda situation: None)
+        swarm.run_rounds(6)
+        swarm.devices["owner"].start()
+        swarm.run_rounds(6)
+    assert finish_paused_jobs(swarm) == pytest.approx(1)

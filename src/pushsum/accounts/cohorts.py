@@ -31,6 +31,28 @@ class StepBase:
 
 
 @dataclass(frozen=True, slots=True)
+class StepStart:
+    """An announcement since a peer's last step. Its next step has begun with one of them."""
+
+    # That of the estimate.
+    round_index: int
+    # `BranchHeader.step_count` of each stripe.
+    step_counts: tuple[int, ...]
+    # The least that has been announced since. Every block that has counted the step has reserved at least that.
+    weight: float
+
+
+@dataclass(frozen=True, slots=True)
+class AnnouncedStep:
+    """A step that the application has announced, and has neither saved nor withdrawn. It may outlast the peer's run."""
+
+    generation_number: int
+    starts: tuple[StepStart, ...]
+    # In local time.
+    expires_at: float
+
+
+@dataclass(frozen=True, slots=True)
 class Cohort:
     """The trainers that were announced when a block was written, its own authors included."""
 

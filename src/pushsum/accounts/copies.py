@@ -18,6 +18,8 @@ def replace_peer_id(
     state.move = _describe_move(state, move_account_id) if move_account_id else None
     slots = {move_account_id if state.move else UNKNOWN_ACCOUNT_ID: 1}
     state.peer_id, state.is_forked, state.is_join_shared = peer_id, False, True
+    # The owners have it under `old_id`, and would count it twice.
+    state.announced_step = None
     if not state.has_joined:
         state.join_id = JoinId(peer_id)
     for index, log in enumerate(state.logs):

@@ -9,6 +9,7 @@ from pushsum.accounts import step_remainder
 from pushsum.accounts.account import Account, AccountHeader, AccountSet, Block
 from pushsum.accounts.author_log import AuthorLog, Entry, EntryId, IndexRange, unite_ranges
 from pushsum.accounts.branches import Branch, BranchHeader, Progress, StepBlock
+from pushsum.accounts.cohorts import AnnouncedStep
 from pushsum.accounts.copies import replace_peer_id
 from pushsum.accounts.forks import ForkPoint, copy_fork_point, list_fork_points, select_rivals
 from pushsum.accounts.joins import Join, decode_joins
@@ -287,6 +288,13 @@ class ForkPointsInherited:
     points: tuple[ForkPoint, ...]
 
 
+@dataclass(frozen=True, slots=True)
+class StepAnnounced:
+    """Replaces `ReplicaState.announced_step`, which the next `StepSaved` clears."""
+
+    step: AnnouncedStep | None
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -320,6 +328,7 @@ ReplicaRecord = (
     | ForkPointsKept
     | RivalInstalled
     | ForkPointsInherited
+    | StepAnnounced
 )
 
 
@@ -387,6 +396,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             replace_peer_id(
                 state, peer_id, first_label, drops_remainder=drops_remainder, move_account_id=move_account_id
             )
+        case StepAnnounced(step):
+            state.announced_step = step
         case MoveDecided():
             state.move = None
         case GenerationStarted(number, schema, model):
@@ -418,6 +429,7 @@ def _apply_step_record(
     match record:
         case StepSaved(_, entry):
             state.step_logs[index] = (log.drop_remainder() if entry.has_remainder else log).add_entry(entry)
+            state.announced_step = None
         case SparseUploadSent(_, upload):
             state.step_logs[index] = step_remainder.add_sparse_upload(log, upload)
         case StepsUploaded(_, entry_id, is_scaled):

@@ -14,6 +14,7 @@ from numpy.typing import DTypeLike
 from pushsum.accounts.account import Account, AccountSet
 from pushsum.accounts.author_log import AuthorLog
 from pushsum.accounts.branches import Progress
+from pushsum.accounts.cohorts import AnnouncedStep
 from pushsum.accounts.forks import ForkPoint
 from pushsum.accounts.joins import Join, JoinId, JoinMap, JoinTotals
 from pushsum.accounts.layout import split_model
@@ -80,6 +81,7 @@ class ReplicaState:
     rivals: dict[int, dict[int, Account]] = field(default_factory=dict)
     # By stripe index, the fork points of the last leaver that had any.
     inherited_points: dict[int, tuple[ForkPoint, ...]] = field(default_factory=dict)
+    announced_step: AnnouncedStep | None = None
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:

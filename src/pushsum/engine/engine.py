@@ -150,7 +150,7 @@ class Engine:
         self._isolation = Isolation(context, neighbors)
         self._tasks = Tasks(context, epochs)
         self._activity = activity
-        activity.follow_generation(state)
+        activity.follow_state(state, clock)
         get_keys, link = cache(MaskKeys), Link(context, lambda: self.is_leaf)
         self._stripes = [
             StripeInstance(context, neighbors, link, self._tasks, get_keys, self._activity, each.index)
@@ -403,6 +403,8 @@ class Engine:
 
     def begin_handover(self, is_permanent: bool) -> None:
         self._handover.set_goal(Goal.LEAVE if is_permanent else Goal.SUSPEND)
+        if is_permanent:
+            self.steps.announce_training(0.0)
         self._context.clock.schedule(self._context.clock.now)
 
     def cancel_handover(self) -> None:

@@ -43,6 +43,8 @@ from pushsum.wire.messages.shares import CallBody
 
 # After this many heartbeats without a block, those of all stripes move to the start of a round, and share renewals.
 _IDLE_HEARTBEAT_COUNT = 8
+# A failover knows only the last heartbeat's trainers. If new ones add this fraction, the next follows it this soon.
+_NEW_WEIGHT_FRACTION, _NEW_WEIGHT_ROUNDS = 1 / 8, 0.1
 # An owner has deputies for this long after a step offer or block. An epoch in pairs outlasts any failover.
 _WATCH_ROUNDS = 4
 # The rounds with offers after which an owner passes the role on.
@@ -326,8 +328,8 @@ class Ownership:
     def _take_role(self, situation: Situation) -> None:
         context, clock = self._context, self._context.clock
         self._failover_at = clock.now
-        if (last := self._tracker.find_last_route()) and last.next_hop_id != context.state.peer_id:
-            self._trainers.reserve_lost_weight(last.heartbeat.training_weight, last.sent_at, self._replica.progress)
+        sent_at, weight = self._tracker.find_training_weight(skips_own=True)
+        self._trainers.reserve_lost_weight(weight, sent_at, self._replica.progress)
         if not (owned_ids := self.owned_ids):
             # A crash can set the swarm round back.
             known_rank = max(self._replica.accounts.by_id, default=0) >> _RANDOM_ID_BIT_COUNT
@@ -368,6 +370,8 @@ class Ownership:
             and (route.heartbeat.epochs != epochs or self._tracker.is_void(route.heartbeat))
         ):
             is_latest, swarm_time = False, max(swarm_time, math.nextafter(route.heartbeat.swarm_time, math.inf))
+        if route is not None and self._trainers.new_weight > _NEW_WEIGHT_FRACTION * route.heartbeat.training_weight:
+            self._heartbeat_at = min(self._heartbeat_at, route.sent_at + _NEW_WEIGHT_ROUNDS * clock.period_s)
         if route is not None and is_latest and not clock.is_due(self._heartbeat_at):
             return
         self._repeat_count = self._repeat_count + 1 if is_latest else 0
@@ -380,7 +384,7 @@ class Ownership:
         heartbeat = Heartbeat(
             account_id, head.height, swarm_time, context.contact, epochs, head.checksum, tags, silent_owners
         )
-        heartbeat = replace(heartbeat, training_weight=self._trainers.compute_pending_weight(self._replica.progress))
+        heartbeat = replace(heartbeat, training_weight=self._trainers.take_pending_weight(self._replica.progress))
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
             self._replica.recency.record_own_heartbeat(is_alone=situation.is_alone)

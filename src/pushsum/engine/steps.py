@@ -7,7 +7,7 @@ import numpy as np
 
 from pushsum.accounts.author_log import EntryId
 from pushsum.accounts.joins import MAX_JOIN_VERSION
-from pushsum.accounts.records import StepsUploaded
+from pushsum.accounts.records import StepAnnounced, StepsUploaded
 from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.accounts.step_remainder import can_move_remainder, is_remainder_overdue
 from pushsum.base.arrays import Array, Float64Array
@@ -109,6 +109,8 @@ class Steps:
             mean_weight = to_float(totals.step_weight_units) / totals.trainer_count
             step_weight = max(step_weight, min(mean_weight, max_weight or mean_weight))
         self._activity.record_announcement(self._context, step_weight)
+        if (announced := self._activity.build_announced_step(self._context.clock)) != state.announced_step:
+            self._context.save_record(StepAnnounced(announced))
         self._context.clock.schedule(self._context.clock.now)
 
     def limit_weight(self, step_weight: float, base_round_index: int | None) -> float:

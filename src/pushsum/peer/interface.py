@@ -67,7 +67,8 @@ class PeerInterface(Protocol):
         """Tell the swarm that this peer is training, so that steps saved before its next one count `step_weight`.
 
         Call it when you have read the estimate from which you train. It lasts until the step is saved, for at most
-        `staleness_limit_rounds`. A `step_weight` of 0 withdraws it, as `suspend` and `leave` do.
+        `staleness_limit_rounds`, also across a `suspend` or a restart of the peer. A `step_weight` of 0 withdraws it,
+        as `leave` does. Another call can lower the weight, but raises it only for a step from a later model.
         """
 
     def get_receipt(self, update_id: str) -> Receipt | None:

@@ -4,16 +4,17 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
-from pushsum.accounts.cohorts import StepBase, find_first_cohort
+from pushsum.accounts.cohorts import AnnouncedStep, StepBase, StepStart, find_first_cohort
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.step_log import StepEntry
 from pushsum.accounts.sums import Lane, SumHeader
 from pushsum.aggregation.offer_repeats import OfferRepeats, has_other_owner
 from pushsum.base.weights import to_float
+from pushsum.overlay.clock import Clock
 from pushsum.progress.trainer_table import TrainerTable
 from pushsum.roster.context import Context
-from pushsum.wire.messages.collections import Capability, UploadKind
+from pushsum.wire.messages.collections import UploadKind
 from pushsum.wire.messages.offers import Announcement, EntryOffer, Offerer
 from pushsum.wire.messages.reports import Heartbeat
 
@@ -24,32 +25,6 @@ _MAX_START_COUNT = 64
 _RENEWAL_DURATION_RATIO = 1.5
 # The longest time between two announcements, as a fraction of K.
 _MAX_RENEWAL_FRACTION = 1 / 4
-
-
-@dataclass(frozen=True, slots=True)
-class _Start:
-    """An announcement since the last step. The next step has begun with one of them."""
-
-    # That of the estimate.
-    round_index: int
-    # `Progress.step_count` of each stripe.
-    step_counts: tuple[int, ...]
-    weight: float
-    # The least that has been announced since, which a block has reserved even if it preceded a later announcement.
-    min_weight: float = field(compare=False)
-
-    def change_weight(self, state: ReplicaState, weight: float) -> "_Start":
-        """Once a block may have a step from this base, it has reserved no more than the former weight."""
-        pairs = zip(state.progress, self.step_counts, strict=True)
-        is_reserved = any(find_first_cohort(progress.cohorts, step_count) for progress, step_count in pairs)
-        min_weight = min(self.min_weight, weight)
-        return replace(self, weight=min(self.weight, weight) if is_reserved else weight, min_weight=min_weight)
-
-    def create_base(self, state: ReplicaState, stripe_index: int) -> StepBase:
-        """A first block that this peer lacks may have preceded a rise of `weight`. The owner then limits the step."""
-        step_count, is_first = self.step_counts[stripe_index], is_untrained(state)
-        has_block = find_first_cohort(state.progress[stripe_index].cohorts, step_count) is not None
-        return StepBase(step_count, self.weight if has_block or is_first else self.min_weight, is_first)
 
 
 @dataclass(slots=True)
@@ -69,43 +44,60 @@ class Activity:
     generation_number: int = 0
     # The certificate's limit on the weight of an upload.
     max_weight_units: int | None = None
-    starts: list[_Start] = field(default_factory=list)
+    starts: list[StepStart] = field(default_factory=list)
     # By stripe index.
     first_offer_times: dict[int, float] = field(default_factory=dict)
     tables: dict[int, TrainerTable] = field(default_factory=dict)
 
-    def follow_generation(self, state: ReplicaState) -> None:
-        """Make the announced step one from the model of `state`, if that is of a new generation."""
+    def follow_state(self, state: ReplicaState, clock: Clock) -> None:
+        """Resume an earlier run's announcement. Make it one from the model of `state`, if that has a new generation."""
+        if (saved := state.announced_step) is not None and not self.starts:
+            self.generation_number, self.starts = saved.generation_number, list(saved.starts)
+            self.step_weight, self.is_explicit, self.step_started_at = saved.starts[-1].weight, True, clock.now
+            self.until = clock.now + min(saved.expires_at - clock.local_time, clock.staleness_limit_s)
         if self.generation_number != state.generation_number:
             self.generation_number, self.tables = state.generation_number, {}
             self.starts = [replace(each, step_counts=(0,) * len(state.stripes)) for each in self.starts[-1:]]
 
-    def get_next_weight(self, now: float) -> float:
-        return self.step_weight if now < self.until else 0.0
+    def build_announced_step(self, clock: Clock) -> AnnouncedStep | None:
+        expires_at = clock.local_time + self.until - clock.now
+        return AnnouncedStep(self.generation_number, tuple(self.starts), expires_at) if self.starts else None
+
+    def get_next_weight(self, now: float, *, is_stopping: bool = False) -> float:
+        """A stop ends only the expectation of a step. One that has begun may be saved in the peer's next run."""
+        return self.step_weight if now < self.until and (self.starts or not is_stopping) else 0.0
 
     def record_announcement(self, context: Context, step_weight: float) -> None:
-        """A `step_weight` of 0 withdraws the announcement."""
+        """A `step_weight` of 0 withdraws the announcement.
+
+        The weight of a step from one base never rises, since the first block from that base may already be on its way.
+        """
         clock, step_counts = context.clock, tuple(each.step_count for each in context.state.progress)
         if clock.now >= self.until:
             self.step_started_at, self.step_duration_s, self.starts = clock.now, None, []
+        self.starts = [replace(each, weight=min(each.weight, step_weight)) for each in self.starts]
+        if self.starts and self.starts[-1].step_counts == step_counts:
+            step_weight = self.starts[-1].weight
         self.step_weight, self.is_explicit = step_weight, True
         self.until = clock.now + clock.staleness_limit_s if step_weight else -math.inf
-        self.starts = [each.change_weight(context.state, step_weight) for each in self.starts]
-        start = _Start(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight, step_weight)
+        start = StepStart(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight)
         if self.starts[-1:] != [start]:
             self.starts = [*self.starts[: _MAX_START_COUNT - 1], start]
         if not step_weight:
             self.starts = []
 
     def find_bases(self, context: Context, step_weight: float, base_round_index: int | None) -> list[StepBase]:
-        """Return for each stripe the base of a step that is saved now, from the estimate of `base_round_index`."""
-        if not self.starts or context.clock.now >= self.until:
+        """Return for each stripe the base of a step that is saved now, from the estimate of `base_round_index`.
+
+        Without that, an expired announcement applies too. A wall clock that was set during a restart can have ended it.
+        """
+        if not self.starts or (context.clock.now >= self.until and base_round_index is not None):
             return [StepBase(each.step_count, step_weight) for each in context.state.progress]
         earlier = [
             each for each in self.starts if base_round_index is not None and each.round_index <= base_round_index
         ]
         start = max(earlier, key=lambda each: each.round_index, default=self.starts[0])
-        return [start.create_base(context.state, index) for index in range(len(start.step_counts))]
+        return [StepBase(each, start.weight, is_untrained(context.state)) for each in start.step_counts]
 
     def get_last_base(self, context: Context, stripe_index: int) -> int:
         """Return the newest `StepBase.step_count` that a step which is saved now can have."""
@@ -178,7 +170,7 @@ class Announcer:
         A next step is announced with at least `min_weight`.
         """
         context, activity, index = self._context, self._activity, self._stripe_index
-        next_weight = 0.0 if offerer.is_stopping else activity.get_next_weight(context.clock.now)
+        next_weight = activity.get_next_weight(context.clock.now, is_stopping=offerer.is_stopping)
         if not (entries or next_weight):
             return self._take_withdrawal(offerer, heartbeat)
         next_weight = next_weight and max(next_weight, min_weight)
@@ -218,17 +210,12 @@ class Announcer:
             return False
         offer = self._offered[0]
         sent = offer.announcement or Announcement()
-        if (sent.next_weight, sent.is_explicit) != (next_weight, is_explicit):
+        if (sent.next_weight, sent.is_explicit, offer.is_stopping) != (next_weight, is_explicit, offerer.is_stopping):
             return False
         if not manifest:
-            return offer.step_weight <= next_weight
-        is_stopping = offer.capability is Capability.UNAVAILABLE
-        return (offer.manifest, offer.kind, offer.is_slow, is_stopping) == (
-            manifest,
-            kind,
-            offerer.is_slow,
-            offerer.is_stopping,
-        )
+            # The owner awaits a stopping trainer until an offer has no step.
+            return offer.step_weight <= (0.0 if offerer.is_stopping else next_weight)
+        return (offer.manifest, offer.kind, offer.is_slow) == (manifest, kind, offerer.is_slow)
 
     def _is_repeat_due(self, offerer: Offerer, heartbeat: Heartbeat, manifest: Manifest) -> bool:
         if (

@@ -3,7 +3,7 @@
 | A trainer that | Counts in the divisor of |
 |---|---|
 | renews its announcement in time | every block |
-| is silent, with a step that is announced or saved | blocks with a step whose base it may share, for K rounds |
+| is silent or stopped, with an announced or saved step | blocks with a step whose base it may share, for K rounds |
 | has withdrawn, or is silent otherwise | no block |
 
 After a failover, one silent row stands for all trainers of the previous owner. Others in the table count towards it.
@@ -98,6 +98,8 @@ class TrainerTable:
         # Both are by peer id. The second has the trainers with saved steps.
         self._rows: dict[int, bytes] = {}
         self._manifests: dict[int, Manifest] = {}
+        # What trainers without a row have announced since the last `take_pending_weight`.
+        self.new_weight = 0.0
 
     def record_offer(self, offer: EntryOffer, progress: Progress, timeout_s: float) -> None:
         """`timeout_s` is how long an offer may take to arrive."""
@@ -107,16 +109,19 @@ class TrainerTable:
         previous = self._remove_trainer(peer_id)
         if not (offer.step_weight or announcement.next_weight) or len(self._rows) >= _MAX_TRAINER_COUNT:
             return
+        if previous is None and announcement.is_explicit:
+            self.new_weight += announcement.next_weight
         author_id, base, excess_weight = peer_id, announcement.base or _NO_BASE, 0.0
         if manifest:
             author_id, self._manifests[peer_id] = int.from_bytes(_get_label_rows(manifest)[:8], "little"), manifest
         if base is not _NO_BASE and offer.step_weight > base.announced_weight:
             excess_weight = _compute_excess_weight(offer.step_weight, base, previous, progress)
+        silent_at = now + (announcement.renewal_rounds + 1) * self._clock.period_s + timeout_s
         self._rows[peer_id] = _ROW.pack(
             peer_id,
             author_id,
             now,
-            now + (announcement.renewal_rounds + 1) * self._clock.period_s + timeout_s,
+            now if offer.is_stopping and not offer.step_weight else silent_at,
             _UNLIMITED,
             offer.step_weight,
             excess_weight,
@@ -161,12 +166,12 @@ class TrainerTable:
         peer_ids = {*author_ids.tolist(), *others["peer_id"].tolist()}
         return Participants(cohort, weight, min(min_divisor, MAX_COHORT_WEIGHT), peer_ids)
 
-    def compute_pending_weight(self, progress: Progress) -> float:
+    def take_pending_weight(self, progress: Progress) -> float:
         """Return `Heartbeat.training_weight`: that of the steps on their way.
 
         Silent trainers are included, since the blocks after their base may all be of other bases.
         """
-        rows = self._remove_stale_trainers()
+        rows, self.new_weight = self._remove_stale_trainers(), 0.0
         # Otherwise, each failover would renew the row of the last one.
         recorded_step_count = max((each.step_count for each in progress.cohorts), default=-1)
         rows = rows[(rows["peer_id"] != _LOST_ID) | (rows["max_base_step_count"] > recorded_step_count)]

@@ -114,6 +114,7 @@ class Reporter:
             if is_first:
                 replica.recency.record_first_report(neighbor, own_account_id, account_id)
             if heartbeat is None:
+                tracker.record_training_weight(stripe.training_weight, stripe.heartbeat_age_s)
                 continue
             if (owner := context.resolve_contact(heartbeat.owner, sender_id)) is not heartbeat.owner:
                 heartbeat = replace(heartbeat, owner=owner)
@@ -263,7 +264,9 @@ class Reporter:
     def _build_stripe_report(self, index: int) -> ReplicaReport:
         route, version = self._routes[index], self._replicas[index].version
         if route is None:
-            return ReplicaReport(index, version, None, 0.0)
+            sent_at, weight = self._trackers[index].find_training_weight()
+            age_s = round(self._context.clock.now - sent_at, 3) if weight else 0.0
+            return ReplicaReport(index, version, None, age_s, training_weight=weight)
         age_s, is_synced = (
             round(self._context.clock.now - route.sent_at, 3),
             self._replicas[index].synced_at is not None and not self._replicas[index].recency.is_behind,

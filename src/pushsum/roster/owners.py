@@ -5,6 +5,7 @@ Of several owners, all peers prefer the one with the lowest account id. Any numb
 An owner is alive until its last heartbeat expires, or a deputy's heartbeat voids that (`deputies.py`).
 """
 
+import math
 from dataclasses import dataclass
 
 from pushsum.base.limits import BoundedDict
@@ -33,6 +34,8 @@ class OwnerTracker:
         # By account id, the `Heartbeat.version` up to which its heartbeats are void.
         self._void_versions = BoundedDict[int, tuple[int, float]](_MAX_TRACKED_ACCOUNT_COUNT)
         self._timeout_s = 0.0
+        # The time and the `training_weight` of the newest expired heartbeat that a neighbor has reported.
+        self._reported_weight = -math.inf, 0.0
         # The preferred owner that is alive, as of the last `advance` or heartbeat.
         self.route: OwnerRoute | None = None
 
@@ -65,9 +68,20 @@ class OwnerTracker:
             return False
         return route.next_hop_id == self._context.state.peer_id or not self.is_void(route.heartbeat)
 
-    def find_last_route(self) -> OwnerRoute | None:
-        """Return that of the newest heartbeat, whether or not its owner is alive."""
-        return max(self._routes.values(), key=lambda each: each.sent_at, default=None)
+    def record_training_weight(self, weight: float, age_s: float) -> None:
+        """Take that of an expired heartbeat, which a peer that has just started cannot have heard."""
+        if weight:
+            self._reported_weight = max(self._reported_weight, (self._context.clock.now - age_s, weight))
+
+    def find_training_weight(self, *, skips_own: bool = False) -> tuple[float, float]:
+        """Return the time and the `training_weight` of the newest heartbeat, whether or not its owner is alive.
+
+        With `skips_own`, the weight is 0 if this run has sent that heartbeat.
+        """
+        if (last := max(self._routes.values(), key=lambda each: each.sent_at, default=None)) is None:
+            return self._reported_weight
+        is_skipped = skips_own and last.next_hop_id == self._context.state.peer_id
+        return last.sent_at, 0.0 if is_skipped else last.heartbeat.training_weight
 
     def list_silent_owners(self) -> tuple[SilentOwner, ...]:
         """Return `Heartbeat.silent_owners`: the void heartbeats that have not expired."""

@@ -152,7 +152,8 @@ class TrainerCore(abc.ABC, Generic[Model]):
     @weight.setter
     def weight(self, weight: float) -> None:
         previous, self._weight = self._weight, self._convert_weight(weight)
-        if self._weight != previous:
+        # A greater weight is announced with the next interval, since a block may already have counted this one.
+        if self._weight < previous:
             self._announce_weight()
 
     @property
@@ -259,6 +260,8 @@ class TrainerCore(abc.ABC, Generic[Model]):
         with waiter.limit_calls(deadline), cleanup, self._prepare_save():
             with contextlib.suppress(GenerationMismatchError):
                 self._save_last_progress(timeout_s / 2)
+            if not self._saver.is_deferring:
+                self._withdraw_announcement()
             is_offline = not (monitor.status.connection_count or monitor.is_alone or monitor.status.phase == "dormant")
             remaining_s = 0.0 if is_offline else max(0.0, deadline - waiter.read_clock())
             try:
@@ -274,7 +277,7 @@ class TrainerCore(abc.ABC, Generic[Model]):
     def close(self) -> None:
         """Send the recorded metrics, and close the peer if `join` opened it. Unsaved progress is not submitted."""
         if not self._is_forked():
-            # `suspend` has sent them within its timeout.
+            # `suspend` has done both within its timeout.
             if not self._is_suspended:
                 self._withdraw_announcement()
                 self._monitor.metrics.flush_values()

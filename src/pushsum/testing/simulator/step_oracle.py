@@ -55,7 +55,7 @@ class _Generation:
 class _Author:
     """What the oracle has seen of one disk."""
 
-    # That of its next step in this run.
+    # That of its next step.
     announcement: Announcement | None = None
     # The ids of its steps that have no exact scale yet.
     open_ids: list[str] = field(default_factory=list)
@@ -150,9 +150,8 @@ class StepOracle:
         self._authors[history].isolated_steps.clear()
 
     def record_stop(self, history: History) -> None:
-        """The run has ended, and with it the step that it had not saved."""
+        """The run has ended. An application in another process may still save the step that it has announced."""
         self._running.discard(history)
-        self._withdraw_announcement(self._authors[history])
 
     def record_arrival(self, history: History, core: ShareCore, age_s: float) -> None:
         """The peer's last message arrived `age_s` ago. Find its steps that were stale by then, for all other peers."""

@@ -140,12 +140,18 @@ class TrainingJobs:
         is_changed = rng.random() < profile.weight_change_probability
         weights.append(weights[0] * profile.max_weight_ratio ** rng.uniform(-0.5, 0.5) if is_changed else weights[-1])
         node, estimate = device.node, device.get_estimate()
+        if node is not None and node.core.state.replica.announced_step is not None:
+            device.announce_step(0.0)
         if estimate is not None and estimate.is_current and rng.random() < profile.announcement_probability:
             device.announce_step(weights[-2 if rng.random() < profile.wrong_announcement_probability else -1])
         yield rng.uniform(profile.min_step_rounds, profile.max_step_rounds)
         while node is not None and device.node is node and node.is_paused:
             yield _POLL_ROUNDS
-        if node is None or device.node is not node:
+        if node is not None and device.node is not node:
+            # The application is another process, and outlasts its peer's.
+            yield from _wait_until(lambda: device.node is not None and not device.node.is_paused, _MAX_WAIT_ROUNDS)
+            node = device.node
+        if node is None:
             return
         has_marker = swarm.markers.used_count < self._max_marker_count
         if has_marker and swarm.submit_update(device.name, step_weight=weights[-1], has_base=True):

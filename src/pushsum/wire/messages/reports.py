@@ -59,6 +59,8 @@ class ReplicaReport:
     heartbeat_age_s: Duration
     # False if `version` would make the receiver current with too little, as during the sender's first download.
     is_synced: bool = True
+    # Without a `heartbeat`, the `training_weight` of the last one, which has expired and has that age.
+    training_weight: CohortWeight = 0.0
 
 
 @dataclass(frozen=True, slots=True)
