@@ -75,7 +75,9 @@ def test_min_cohort_count_of_one_lets_a_lone_trainer_take_whole_steps(create_fle
 def test_a_missed_withdrawal_shortens_only_the_first_step_of_a_lone_trainer(create_fleet):
     fleet = create_fleet(min_cohort_count=1)
     take_steps_together(fleet, fleet.names, 1, 1.0)
-    fleet.suspend_peers(*fleet.names[1:])
+    for name in fleet.names[1:]:
+        fleet.phones[name].trainer.close()
+        fleet.suspend_peers(name)
     fleet.swarm.run_rounds(5)
     take_steps_together(fleet, fleet.names[:1], 5, 1.0)
     fleet.check_model()
