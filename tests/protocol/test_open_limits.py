@@ -66,10 +66,11 @@ def test_a_generation_whose_only_disk_is_lost_does_not_stay_pending():
     assert swarm.devices["b"].get_status().pending_generation is None
 
 
-def measure_error_after_cancelling(factor, interrupt=lambda swarm: None, **settings):
+def measure_error_after_cancelling(factor, interrupt=lambda swarm: None, delay_rounds=0.0, **settings):
     """Return the worst error after updates that are `factor` times the model, and cancel each other."""
     rng = np.random.default_rng(0)
     swarm = create_swarm("abcd", workload=FixedWorkload({"w": rng.normal(size=(16, 128))}), **settings)
+    swarm.run_rounds(delay_rounds)
     updates = factor * rng.normal(size=(3, 16, 128))
     for name, update in zip("abc", updates, strict=True):
         swarm.submit_update(name, {"w": update})
@@ -82,7 +83,9 @@ def measure_error_after_cancelling(factor, interrupt=lambda swarm: None, **setti
 
 @expect_failure("L347: the halves of an epoch are rounded, and nobody keeps the error")
 def test_in_pairs_updates_that_cancel_each_other_leave_no_error():
-    assert measure_error_after_cancelling(1e6, mixing="pairs") < 1e-3
+    """Whether any entry is halved depends on the timing."""
+    for delay_rounds in (0.0, 0.3, 0.6, 1.5, 4.0):
+        assert measure_error_after_cancelling(1e6, delay_rounds=delay_rounds, mixing="pairs") < 1e-3
 
 
 @expect_failure("W342: a share of a remainder has no label")
