@@ -5,6 +5,7 @@ import dataclasses
 import pytest
 
 from pushsum.base.phases import Throttle
+from pushsum.metrics.recorder import combine_values
 from pushsum.wire.messages.batches import MemberReply
 from tests.metrics.support import (
     create_fleet,
@@ -218,6 +219,14 @@ def test_the_last_running_peer_finishes_the_window_of_peers_that_become_dormant_
     expected_mean = record_losses(swarm, names[1:])
     stop_peers(swarm, names[1:], "throttle")
     run_until_round(swarm, 19)
-    assert read_loss(swarm, "p0", 12) == (expected_mean, 78)
     # The last two to take their turn have too few peers left for a batch.
-    assert 2 <= sum_counter(swarm, "unmasked_metric_shares") <= 6
+    assert 2 <= sum_counter(swarm, "deferred_metric_entries") <= 6
+    first_window = read_windows(swarm, "p0")[12]
+    assert first_window.has_omitted_names
+    for name in names[1:]:
+        swarm.devices[name].set_throttle(Throttle.NONE)
+        record_metric(swarm, name, "loss", expected_mean, 1)
+    run_until_round(swarm, 31)
+    total = combine_values(first_window.metrics["loss"], read_windows(swarm, "p0")[24].metrics["loss"])
+    assert dataclasses.astuple(total) == pytest.approx((expected_mean, 78 + 12), rel=1e-12)
+    assert sum_counter(swarm, "unmasked_metric_shares") == 0
