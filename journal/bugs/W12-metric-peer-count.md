@@ -25,3 +25,7 @@ had already been shared. Saving ids at each call would instead ignore the retry 
 
 With [metrics in batches](../metrics-in-batches.md), the peer count is an exact sum (`tests/metrics/test_faults.py`). The ids are now a log record, which is synced when their values are sent, and
 not a file that a clean stop writes. A retry after a crash therefore counts only if the value was lost (`test_a_retry_after_a_restart_counts_only_if_the_value_was_lost`).
+
+**Why the rest has no fix.** The library's own callers cannot count twice: a `Client` supplies the id, a trainer never retries, and `Peer.record_metric` has no response to lose. That leaves a program that posts to `/v1/metrics`
+without an id, or retries through another `Client` object. In one execution the response to its request is lost and it repeats the request. In another it gets the response and records an equal value, such as a second count of 1.
+The peer reads the same bytes and writes the same response in both, and the two need different sums. Requiring an id would refuse every caller of the earlier releases.

@@ -1,12 +1,15 @@
 """What other peers and readers learn of one peer's metrics."""
 
-from dataclasses import fields
+from dataclasses import astuple, fields
 
 import pytest
 
+from pushsum import MetricValue
+from pushsum.base.phases import Throttle
 from pushsum.metrics import author
+from pushsum.metrics.totals import convert_to_value
 from pushsum.wire.messages.batches import MassRequest, MemberReply
-from pushsum.wire.messages.metrics import Census, MetricSumsRequest
+from pushsum.wire.messages.metrics import MAX_NAME_COUNT, Census, MetricSumsRequest
 from tests.metrics.support import (
     create_fleet,
     read_windows,
@@ -82,7 +85,8 @@ def test_no_message_has_the_metric_value_of_one_peer(method, stop_round):
     assert len({each.extent for each in bodies if isinstance(each, MemberReply)}) == 1
     sums = [content for each in bodies if isinstance(each, MetricSumsRequest) for content in each.sums]
     assert sums or not method
-    assert all(len(each.manifest.list_author_ids()) >= 3 for each in sums)
+    assert all(len(total.contributor_ids) >= 3 for each in sums for total in each.totals.values())
+    assert not any(convert_to_value(total).mean in values.values() for each in sums for total in each.totals.values())
     assert not any(each["unmasked_metric_shares"] for each in counters)
 
 
@@ -105,7 +109,63 @@ def test_a_neighbor_gives_no_cover_in_a_batch_of_two_and_the_exposure_is_counted
     messages = record_messages(swarm)
     stop_peers(swarm, "a", "close")
     sums = [content for _, each in messages if isinstance(each, MetricSumsRequest) for content in each.sums]
-    assert {len(each.manifest.list_author_ids()) for each in sums} == {1}
+    assert {len(each.totals["loss"].contributor_ids) for each in sums} == {1}
     assert counters["unmasked_metric_shares"] == counters["exposed_uploads"] == 1
     run_until_round(swarm, 18.1)
     assert read_windows(swarm, "b")[6].metrics["loss"].mean == expected_mean
+
+
+def list_handed_over_names(messages):
+    sums = [content for _, each in messages if isinstance(each, MetricSumsRequest) for content in each.sums]
+    return {name for each in sums for name in each.totals}
+
+
+@pytest.mark.parametrize("method", ["close", "suspend", "throttle"])
+@pytest.mark.parametrize("is_crashed", [False, True])
+def test_a_peer_that_stops_without_cover_defers_its_values_and_they_count_once(method, is_crashed):
+    """P3."""
+    swarm = create_fleet(LARGE_FLEET)
+    run_until_round(swarm, 7)
+    record_metric(swarm, "j", "loss", 7, 2)
+    messages, counters = record_messages(swarm), get_node(swarm, "j").counters
+    stop_peers(swarm, "j", method)
+    run_until_round(swarm, 18.1)
+    assert list_handed_over_names(messages) == set()
+    assert (counters["deferred_metric_entries"], counters["unmasked_metric_shares"]) == (1, 0)
+    assert read_windows(swarm, "a")[12].has_omitted_names
+    if method == "throttle":
+        swarm.devices["j"].set_throttle(Throttle.NONE)
+    else:
+        swarm.devices["j"].start()
+    for end_round, expected in ((24, MetricValue(4, 4)), (36, MetricValue(1, 2))):
+        if is_crashed:
+            restart_peer(swarm, "j")
+        for name in "abcd":
+            record_metric(swarm, name, "loss", 1, 0.5)
+        run_until_round(swarm, end_round + 6.1)
+        assert read_windows(swarm, "a")[end_round].metrics == {"loss": expected}
+
+
+def test_a_stopping_peer_defers_only_the_names_that_its_neighbors_lack():
+    swarm = create_fleet(LARGE_FLEET)
+    run_until_round(swarm, 7)
+    expected_mean, messages = record_losses(swarm, LARGE_FLEET), record_messages(swarm)
+    record_metric(swarm, "j", "rare", 7, 2)
+    stop_peers(swarm, "j", "close")
+    run_until_round(swarm, 18.1)
+    assert list_handed_over_names(messages) == {"loss"}
+    assert astuple(read_windows(swarm, "a")[12].metrics["loss"]) == pytest.approx((expected_mean, 55), rel=1e-12)
+    assert swarm.devices["j"].state.deferred_metrics == {"rare": MetricValue(7, 2)}
+
+
+def test_deferred_names_do_not_exceed_the_limit_of_a_window():
+    swarm = create_fleet(LARGE_FLEET)
+    for run_index in range(3):
+        for index in range(10):
+            record_metric(swarm, "j", f"{run_index}-{index}", 1, 1e18)
+        stop_peers(swarm, "j", "close")
+        swarm.devices["j"].start()
+        swarm.run_rounds(0.5)
+    deferred_names = swarm.devices["j"].state.deferred_metrics.keys()
+    assert len(deferred_names) == MAX_NAME_COUNT
+    assert deferred_names >= {f"2-{index}" for index in range(10)}

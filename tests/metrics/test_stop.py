@@ -6,7 +6,8 @@ import pytest
 
 from pushsum.base.phases import Throttle
 from pushsum.metrics.recorder import combine_values
-from pushsum.wire.messages.batches import MemberReply
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.batches import MassRequest, MemberReply
 from tests.metrics.support import (
     create_fleet,
     find_collector,
@@ -230,3 +231,55 @@ def test_the_last_running_peer_finishes_the_window_of_peers_that_become_dormant_
     total = combine_values(first_window.metrics["loss"], read_windows(swarm, "p0")[24].metrics["loss"])
     assert dataclasses.astuple(total) == pytest.approx((expected_mean, 78 + 12), rel=1e-12)
     assert sum_counter(swarm, "unmasked_metric_shares") == 0
+
+
+@pytest.mark.parametrize("crashed_name", "abcde")
+def test_the_values_of_a_stopped_peer_survive_the_crash_of_any_one_peer(crashed_name):
+    """K24."""
+    swarm = create_fleet("abcdef")
+    record_metric(swarm, "f", "loss", 7, 100)
+    stop_peers(swarm, "f", "close")
+    swarm.devices[crashed_name].stop()
+    run_until_round(swarm, 24.1)
+    assert read_loss(swarm, swarm.list_running()[0].name, 6) == (7, 100)
+
+
+@pytest.mark.parametrize("stop_round", [4.0, 6.6])
+def test_cover_counts_although_its_batch_has_failed(stop_round):
+    """L880. In the first case no attempt succeeds. In the second, the owner has the members' entries by then."""
+
+    def drop_request(_, receiver, message):
+        body = find_body(message)
+        if not (isinstance(body, MassRequest) and body.collection.metric_layout.is_cover):
+            return message
+        return None if receivers.setdefault(body.masks.batch_id, receiver) == receiver else message
+
+    swarm, receivers = create_fleet("abcdefghi", round_period_s=1.0, metrics_window_s=6.0), {}
+    collector = find_collector(swarm)
+    stopping_name = min(swarm.devices.keys() - {collector})
+    record_losses(swarm, swarm.devices)
+    run_until_round(swarm, stop_round)
+    swarm.network.intercept = drop_request
+    stop_peers(swarm, stopping_name, "close")
+    assert receivers
+    swarm.devices[stopping_name].start()
+    run_until_round(swarm, 10)
+    record_losses(swarm, swarm.devices)
+    run_until_round(swarm, 20)
+    windows = read_windows(swarm, collector)
+    assert sum(windows[each].metrics["loss"].example_count for each in (6, 12)) == pytest.approx(90, rel=1e-12)
+
+
+@pytest.mark.parametrize("timeout_s", [1.0, 6.0])
+def test_a_suspend_that_succeeds_just_before_its_timeout_has_handed_over_its_values(timeout_s, monkeypatch):
+    """L881."""
+    swarm = create_fleet("abcde")
+    expected_mean = record_losses(swarm, "abcde")
+    with monkeypatch.context() as patch:
+        patch.setattr(get_node(swarm, "e").engine, "find_handover_blocker", lambda: "an update is not final")
+        swarm.devices["e"].hand_over(timeout_s, is_permanent=False)
+        swarm.scheduler.run_for(0.9 * timeout_s)
+    swarm.devices["e"].get_status()
+    wait_until(swarm, lambda: swarm.devices["e"].node is None, 0.01 * timeout_s)
+    run_until_round(swarm, 18.1)
+    assert read_loss(swarm, "a", 6) == (expected_mean, 15)

@@ -93,6 +93,7 @@ class ShareNode:
         # A new id, new settings or a new generation replace it, so other components must not keep a reference.
         self.engine = self._create_engine(is_copy=is_copied_directory(writer) or self.state.replica.is_forked)
         self.engine.steps.apply_limits(self.limits)
+        self.metrics.recorder.defer_values(self.state.deferred_metrics)
         renew_identity(writer, rng)
         self.save_clock()
         if writer.is_exhausted:
@@ -152,8 +153,7 @@ class ShareNode:
         self._save_first_mix()
         if self.engine.saved_link is not self.state.link:
             self.writer.write_record(self.engine.saved_link)
-        if any(metric_ids := (self.metrics.recorder.take_sent_ids(), self.metrics.recorder.take_covered_ids())):
-            self.writer.write_record(MetricIdsSent(*metric_ids), sync=True)
+        self._save_metrics()
         if self.engine.needs_new_id:
             self._restart_engine()
         self._join_if_possible()
@@ -225,6 +225,12 @@ class ShareNode:
     def find_handover_blocker(self) -> str | None:
         is_leaving = self.run_state is RunState.LEAVING
         return self.engine.find_handover_blocker() or self.upgrade.find_handover_blocker(is_leaving=is_leaving)
+
+    def _save_metrics(self) -> None:
+        recorder = self.metrics.recorder
+        record = MetricIdsSent(recorder.take_sent_ids(), recorder.take_covered_ids(), recorder.deferred_values)
+        if record.data or record.covered_data or record.deferred_values != self.state.deferred_metrics:
+            self.writer.write_record(record, sync=True)
 
     def _apply_event(self, event: Event) -> None:
         self.run_state = get_next_state(self.run_state, event)

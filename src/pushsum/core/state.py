@@ -16,6 +16,7 @@ from pushsum.base.saved_link import SavedLink
 from pushsum.codec.generations import Generation
 from pushsum.errors import CorruptDataError
 from pushsum.metrics.recorder import MAX_COVERED_IDS_SIZE_BYTES, MAX_ENCODED_IDS_SIZE_BYTES
+from pushsum.metrics.results import MetricValue
 from pushsum.results import Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.upgrade import state as upgrade_state
@@ -85,6 +86,7 @@ class ShareState:
     # And those of `take_covered_ids`.
     covered_metric_ids: bytes = b""
     link: SavedLink = field(default_factory=SavedLink)
+    deferred_metrics: dict[str, MetricValue] = field(default_factory=dict)
 
     @property
     def schema(self) -> TensorSchema:
@@ -171,6 +173,8 @@ class CheckpointSaved:
 class MetricIdsSent:
     data: bytes
     covered_data: bytes = b""
+    # Replaces `deferred_metrics`.
+    deferred_values: dict[str, MetricValue] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -255,7 +259,8 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
                 state.receipts.recent[update_id] = replace(settled, scale=scale, is_scale_exact=is_scale_exact)
         case CheckpointSaved(checkpoint):
             state.checkpoint = checkpoint
-        case MetricIdsSent(data, covered_data):
+        case MetricIdsSent(data, covered_data, deferred_values):
+            state.deferred_metrics = deferred_values
             state.covered_metric_ids = (state.covered_metric_ids + covered_data)[-MAX_COVERED_IDS_SIZE_BYTES:]
             state.metric_ids = (state.metric_ids + data)[-MAX_ENCODED_IDS_SIZE_BYTES:]
         case SavedContacts():
@@ -268,6 +273,8 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
             state.identity = record
         case CopyDetected():
             state.rollback_count += 1
+            # The original may have sent them.
+            state.deferred_metrics = {}
         case SwarmLeft():
             state.has_left = True
         case DownloadStarted(generation):

@@ -22,7 +22,7 @@ from pushsum.roster.owners import OwnerTracker
 from pushsum.rpc.calls import Request
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.handover import Confirmation
-from pushsum.wire.messages.metrics import MetricFlushRequest, MetricSumsRequest
+from pushsum.wire.messages.metrics import MetricFlushRequest, MetricSumsRequest, UnusedCover
 from pushsum.wire.messages.offers import EntryOffer, Offerer
 from pushsum.wire.messages.shares import CallBody
 
@@ -67,6 +67,10 @@ class MetricsExchange:
                 request.send_reply(Confirmation())
             case MetricFlushRequest():
                 self._flusher.handle_request(request, body)
+            case UnusedCover():
+                for collection_id in body.collection_ids:
+                    self._author.take_back_cover(collection_id)
+                request.send_reply(Confirmation())
             case MemberRequest() if (layout := body.collection.metric_layout) is not None:
                 self._author.handle_member_request(request, body.collection, layout)
             case MassRequest() if (layout := body.collection.metric_layout) is not None:
@@ -80,7 +84,7 @@ class MetricsExchange:
 
         `is_ready_to_stop` is whether the peer is stopping, and waits for nothing else.
         """
-        route, is_stopping = self._tracker.route, is_ready_to_stop or self._state.is_closing
+        route, is_stopping = self._tracker.route, is_ready_to_stop or self._stop.is_due()
         is_owner = route is not None and route.next_hop_id == self._context.state.peer_id
         self._forwarder.finish_calls()
         self._flusher.advance(is_stopping=is_stopping and self._state.stop_deadline is not None)

@@ -5,6 +5,7 @@ Every peer on the way keeps a copy, and sends it again to each new owner. The ma
 
 import math
 from collections.abc import Sequence
+from itertools import islice
 
 from pushsum.base.contacts import Contact
 from pushsum.metrics.state import HANDED_OVER, HeldSum, MetricsState
@@ -15,8 +16,10 @@ from pushsum.rpc.calls import Call
 from pushsum.wire.messages.metrics import MAX_SUMS_PER_REQUEST, MetricSumsRequest
 from pushsum.wire.messages.shares import CallBody
 
-# A stopping peer asks one more receiver after this long without an answer.
+# A stopping peer asks further receivers after this long without an answer.
 _RECEIVER_INTERVAL_S = 0.25
+# The sums of a stopped peer then survive the crash of one.
+_RECEIVER_COUNT = 2
 
 
 class SumForwarder:
@@ -67,12 +70,15 @@ class SumForwarder:
             receiver = max(available, key=lambda each: (each.capability, context.rng.random()))
             self._send_sums(receiver.contact, sums, route.heartbeat.owner.incarnation)
 
+    def expects_reply(self) -> bool:
+        return bool(self._calls) and not self._context.clock.is_due(self._sent_at + _RECEIVER_INTERVAL_S)
+
     def hand_over_sums(self, sums: list[HeldSum], receivers: Sequence[Contact]) -> None:
-        """Send `sums` to the first of `receivers` that has not been asked, unless an answer may be about to come."""
+        """Send `sums` to the first `receivers` that have not been asked, unless an answer may be about to come."""
         clock = self._context.clock
-        if self._calls and not clock.is_due(self._sent_at + _RECEIVER_INTERVAL_S):
+        if self.expects_reply():
             return
-        if (contact := next((each for each in receivers if each.peer_id not in self._asked_ids), None)) is not None:
+        for contact in islice((each for each in receivers if each.peer_id not in self._asked_ids), _RECEIVER_COUNT):
             self._asked_ids.add(contact.peer_id)
             self._send_sums(contact, sums, HANDED_OVER)
             clock.schedule(clock.now + _RECEIVER_INTERVAL_S)

@@ -5,6 +5,7 @@ import hashlib
 import numbers
 import struct
 from collections import OrderedDict
+from collections.abc import Container, Mapping
 from itertools import islice
 from typing import Any, SupportsFloat
 
@@ -16,7 +17,8 @@ from pushsum.wire.messages.metrics import MAX_NAME_COUNT, MAX_NAME_LENGTH, MIN_C
 
 OMITTED_NAMES_WARNING = (
     f"Some metrics are omitted. A fleet can aggregate {MAX_NAME_COUNT} names in one window, "
-    f"and omits a name unless it counts {MIN_CONTRIBUTOR_COUNT} peers that recorded it."
+    f"and omits a name unless it counts {MIN_CONTRIBUTOR_COUNT} peers that recorded it. "
+    "A peer defers values that no batch can hide to a later window."
 )
 ZERO_VALUE = MetricValue(0.0, 0.0)
 _MAX_ID_COUNT = 10_000
@@ -41,6 +43,8 @@ class MetricRecorder:
         # By digest, for calls of any run that have given cover, the fraction of their examples that has not left.
         self._kept_fractions: dict[bytes, float] = {}
         self._covered_rows: list[bytes] = []
+        # What no batch could hide. It is saved, and replaced instead of changed.
+        self.deferred_values: dict[str, MetricValue] = {}
 
     def record_value(
         self, name: str, value: SupportsFloat, example_count: SupportsFloat, metric_id: str | None = None
@@ -100,16 +104,30 @@ class MetricRecorder:
 
     def get_values(self) -> dict[str, MetricValue]:
         """Return what was recorded since the last `take_values`."""
-        return {
-            name: MetricValue(value.mean, min(value.example_count, MAX_JOINED_WEIGHT))
-            for name, value in self._values.items()
-            if value.example_count
-        }
+        return _limit_values(self._values)
 
     def take_values(self) -> dict[str, MetricValue]:
         values = self.get_values()
         self._values, self._untaken_id_count = dict.fromkeys(self._values, ZERO_VALUE), 0
         return values
+
+    def defer_values(self, values: Mapping[str, MetricValue]) -> None:
+        """If there are too many names, those of `values` stay."""
+        combined = dict(values)
+        for name, value in self.deferred_values.items():
+            combined[name] = combine_values(combined.get(name, ZERO_VALUE), value)
+        self.deferred_values = _limit_values(dict(islice(combined.items(), MAX_NAME_COUNT)))
+
+    def remove_deferred_values(self, names: Container[str]) -> None:
+        self.deferred_values = {name: value for name, value in self.deferred_values.items() if name not in names}
+
+
+def _limit_values(values: Mapping[str, MetricValue]) -> dict[str, MetricValue]:
+    return {
+        name: MetricValue(value.mean, min(value.example_count, MAX_JOINED_WEIGHT))
+        for name, value in values.items()
+        if value.example_count
+    }
 
 
 def combine_values(first: MetricValue, second: MetricValue) -> MetricValue:

@@ -1,4 +1,4 @@
-"""All that a peer knows about fleet metrics. It is in memory only, and outlives an engine that is replaced.
+"""All that a peer knows about fleet metrics. All but deferred values is in memory only. It outlives an engine.
 
 A window is open, then closed, then finished. A closed window is *active* once any peer has values in it or has been
 read, and only then is anything sent for it. A peer keeps its entry and the sums that it holds until it has the result.
@@ -17,10 +17,17 @@ from pushsum.metrics.history import MetricsHistory
 from pushsum.metrics.recorder import MetricRecorder
 from pushsum.metrics.results import FleetMetrics
 from pushsum.metrics.schedule import WindowSchedule
-from pushsum.metrics.totals import MAX_DIGIT, add_totals, convert_to_total, scale_totals
+from pushsum.metrics.totals import MAX_DIGIT, add_totals, convert_to_total, convert_to_value, scale_totals
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
-from pushsum.wire.messages.metrics import MAX_ACTIVE_WINDOW_COUNT, Census, MetricsRequest, MetricSum, MetricTotal
+from pushsum.wire.messages.metrics import (
+    MAX_ACTIVE_WINDOW_COUNT,
+    MAX_NAME_COUNT,
+    Census,
+    MetricsRequest,
+    MetricSum,
+    MetricTotal,
+)
 
 # A window that has no result this long after its end is dropped.
 RETENTION_ROUNDS = 24
@@ -130,7 +137,7 @@ class MetricsState:
                 self.hold_sum(held.content)
 
     def begin_stop(self, timeout_s: float = math.inf) -> None:
-        """Hand the metrics over once the peer waits for nothing else. Give up in time for its `timeout_s`."""
+        """Hand the metrics over once the peer waits for nothing else, and in time for its `timeout_s`."""
         self.stop_deadline = self._clock.now + max(timeout_s / 2, timeout_s - 1)
 
     def cancel_stop(self) -> None:
@@ -155,7 +162,7 @@ class MetricsState:
             content = replace(content, end_round_index=rounds.stop, round_count=len(rounds))
         if not self._is_over(content.end_round_index) and sum(map(len, self.sums.values())) < _MAX_HELD_SUM_COUNT:
             self.sums.setdefault(content.end_round_index, {})[content.manifest] = HeldSum(content, None, needs_copy)
-            if content.totals and content.end_round_index <= self._clock.swarm_round:
+            if (content.totals or content.has_omitted_names) and content.end_round_index <= self._clock.swarm_round:
                 self.activate_window(content.end_round_index)
 
     def create_manifest(self) -> Manifest:
@@ -170,6 +177,20 @@ class MetricsState:
         self._taken_counts = Counter(counts)
         return MetricSum(rounds.stop, len(rounds), self.create_manifest(), census, totals)
 
+    def defer_totals(self, totals: dict[str, MetricTotal]) -> None:
+        """Keep `totals`, which no other peer has, until a batch can hide them."""
+        self.recorder.defer_values(
+            {name: convert_to_value(each) for name, each in totals.items() if each.example_units}
+        )
+        self._counters["deferred_metric_entries"] += 1
+
+    def add_deferred_totals(self, totals: dict[str, MetricTotal], peer_id: int) -> dict[str, MetricTotal]:
+        """Return `totals` plus the deferred values whose names it has room for."""
+        for name, value in self.recorder.deferred_values.items():
+            if name in totals or len(totals) < MAX_NAME_COUNT:
+                totals = add_totals(totals, {name: convert_to_total(value, peer_id)})
+        return totals
+
     def find_divisible_totals(self, end_round: int) -> dict[str, MetricTotal]:
         """Return this peer's totals in the window `end_round`, unless an owner may have them."""
         if end_round == self.schedule.get_open_rounds().stop:
@@ -178,8 +199,10 @@ class MetricsState:
         return entry.content.totals if entry is not None and not entry.collection_ids else {}
 
     def adjust_totals(self, end_round: int, totals: dict[str, MetricTotal], sign: int) -> None:
-        """Add `sign` times `totals` to those that `find_divisible_totals` returns, if it has all of their names."""
+        """Add `sign` times `totals` to those that `find_divisible_totals` returns. If it lacks a name, defer them."""
         if not totals.keys() <= (previous := self.find_divisible_totals(end_round)).keys():
+            assert sign > 0, "cover is a fraction of the divisible totals"
+            self.defer_totals(totals)
             return
         added, is_open = scale_totals(totals, Fraction(sign)), end_round == self.schedule.get_open_rounds().stop
         for name, total in totals.items():

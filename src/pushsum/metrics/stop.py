@@ -1,9 +1,10 @@
 """What a peer does with its metrics before it stops or becomes dormant.
 
-It hides each entry that no owner has in a `CoverBatch`, and has a running peer take the sums that only it holds.
+It hides each entry that no owner has in a `CoverBatch`, and has two running peers take the sums that only it holds.
 """
 
 from collections.abc import Callable, Sequence
+from dataclasses import replace
 
 from pushsum.base.contacts import Contact
 from pushsum.metrics.author import MetricAuthor
@@ -50,6 +51,13 @@ class MetricsStop:
         self._batches: list[CoverBatch] = []
         self._turn_delay_s = context.rng.uniform(0, STOP_TIMEOUT_S - _MIN_BATCH_TIME_S)
 
+    def is_due(self) -> bool:
+        """Return whether the handover must start even if the stop waits for something else, which may yet end."""
+        deadline = self._state.stop_deadline
+        return self._state.is_closing or (
+            deadline is not None and self._context.clock.is_due(deadline - STOP_TIMEOUT_S)
+        )
+
     def is_waiting(self, route: OwnerRoute | None) -> bool:
         deadline, clock = self._state.stop_deadline, self._context.clock
         return deadline is not None and self._has_work(route) and not clock.is_due(deadline)
@@ -84,7 +92,8 @@ class MetricsStop:
     def _has_work(self, route: OwnerRoute | None) -> bool:
         has_entries = bool(self._state.recorder.get_values() or self._list_unsent_end_rounds())
         is_summing = bool(self._batches) or self._collector.is_collecting or self._flusher.has_open_batch
-        return has_entries or is_summing or bool(self._forwarder.list_unsent_sums(route))
+        is_sending = bool(self._forwarder.list_unsent_sums(route)) or self._forwarder.expects_reply()
+        return has_entries or is_summing or is_sending
 
     def _advance_batches(self) -> None:
         for batch in list(self._batches):
@@ -103,9 +112,11 @@ class MetricsStop:
         context, state = self._context, self._state
         entries: list[MetricSum] = [state.entries.pop(key).content for key in self._list_unsent_end_rounds()]
         if state.recorder.get_values():
-            entries.append(state.take_open_values(context.state.peer_id, state.schedule.get_open_rounds()))
+            entry = state.take_open_values(context.state.peer_id, state.schedule.get_open_rounds())
+            entries.append(replace(entry, totals=state.add_deferred_totals(entry.totals, context.state.peer_id)))
+            state.recorder.remove_deferred_values(entries[-1].totals)
         for entry in entries:
             if entry.totals and context.settings.upload_mode == "masked":
-                self._batches.append(CoverBatch(context, self._author, entry, members, timeout_s))
+                self._batches.append(CoverBatch(context, state, self._author, entry, members, timeout_s))
             else:
                 state.hold_sum(entry)

@@ -125,7 +125,7 @@ def build_window(sums: Sequence[MetricSum], min_contributor_count: int) -> Metri
         census.peer_count,
         census.current_count / divisor,
         census.bytes_sent_per_round / divisor,
-        {name: _convert_to_value(totals[name]) for name in sorted(names)},
+        {name: convert_to_value(totals[name]) for name in sorted(names)},
         0.0,
         len(names) < len(totals) or any(each.has_omitted_names for each in sums),
         census.split_count / divisor,
@@ -136,7 +136,7 @@ def build_window(sums: Sequence[MetricSum], min_contributor_count: int) -> Metri
     )
 
 
-def _convert_to_value(total: MetricTotal) -> MetricValue:
+def convert_to_value(total: MetricTotal) -> MetricValue:
     mean = total.weighted_units * _EXAMPLE_SCALE / (total.example_units * _WEIGHTED_SCALE)
     return MetricValue(mean, total.example_units / _EXAMPLE_SCALE)
 

@@ -112,6 +112,7 @@ _DESCRIPTIONS = {
     "trainer_count": "Peers that have ever saved a step and have not left.",
     "unknown_messages": "Messages of a later release that were ignored.",
     "unmasked_join_uploads": "Stripes of the joined model that were sent without a mask.",
+    "deferred_metric_entries": "Times that this peer kept metric values for a later window, since no batch hid them.",
     "unmasked_metric_shares": "Windows of fleet metrics in which a neighbor received this peer's values.",
     "update_count": "Updates saved since the join.",
     "uploads": "Stripes of this peer's join and updates that it sent, repetitions included.",

@@ -121,6 +121,13 @@ class MetricFlushRequest:
 
 
 @dataclass(frozen=True, slots=True)
+class UnusedCover:
+    """A stopping peer's sums have nothing that the callee has uploaded to `collection_ids`."""
+
+    collection_ids: Annotated[tuple[Identifier, ...], MaxLength(MAX_NAME_COUNT)]
+
+
+@dataclass(frozen=True, slots=True)
 class MetricsNotice:
     """The windows that every peer should offer, and the last that the sender has finished."""
 

@@ -10,7 +10,7 @@ from pushsum.wire.messages.handover import (
     RemainderShare,
     SuccessorRequest,
 )
-from pushsum.wire.messages.metrics import MetricFlushRequest, MetricSumsRequest
+from pushsum.wire.messages.metrics import MetricFlushRequest, MetricSumsRequest, UnusedCover
 from pushsum.wire.messages.offers import OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
 from pushsum.wire.messages.reports import JoinDigestsRequest, JoinList, JoinsRequest, NeighborReport, Renewal
@@ -40,4 +40,5 @@ CallBody = (
     | JoinDigestsRequest
     | RemainderShare
     | MetricFlushRequest
+    | UnusedCover
 )

@@ -1,0 +1,9 @@
+# L881: a suspend that succeeded late dropped its metrics (fixed)
+
+**Found by.** An independent tester (a language model), on real processes. Nights of short jobs without faults lost 4 to 9% of all examples, mostly in this way.
+
+**Cause.** The handover of metrics started only once the suspend waited for nothing else, and gave up at a deadline before the timeout. A suspend that became ready between the two ended without it.
+
+**Fix.** The handover starts 2 s before that deadline at the latest.
+
+**Test.** `test_a_suspend_that_succeeds_just_before_its_timeout_has_handed_over_its_values`.
