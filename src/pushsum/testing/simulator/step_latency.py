@@ -44,7 +44,7 @@ class _Step:
 
 
 class TrainingRun:
-    """Each running peer saves a step once in each of its rounds, or as soon after as its last one is published."""
+    """Each running peer saves a step once in each of its rounds, or as soon after as its last is published or lent."""
 
     def __init__(self, swarm: Swarm) -> None:
         self.swarm = swarm
@@ -92,7 +92,7 @@ class TrainingRun:
             self._observers[device] = None
         if device not in self._step_due_at:
             self._step_due_at[device] = now + swarm.rng.random() * period_s
-        if now < self._step_due_at[device] or core.state.pending_steps or not core.node.is_current:
+        if now < self._step_due_at[device] or _must_wait(device) or not core.node.is_current:
             return
         self._step_due_at[device] = now + period_s - 1e-6
         if swarm.submit_update(device.name, as_step=True) and self.is_measuring and device in self._observers:
@@ -118,6 +118,15 @@ class TrainingRun:
 def _get_core(device: Device) -> ShareCore:
     assert device.node is not None, f"{device.name} is not running"
     return device.node.core
+
+
+def _must_wait(device: Device) -> bool:
+    """A status is costly, so it is read only during a loan."""
+    state = _get_core(device).state
+    if not any(log.entries and log.entries[0].is_lent for log in state.replica.step_logs):
+        return bool(state.pending_steps)
+    status = device.get_status()
+    return status is None or status.lent_update_index < status.update_count
 
 
 def _select_published(steps: list[_Step], manifest: Manifest) -> list[_Step]:
