@@ -6,6 +6,6 @@
 
 **Fix.** Every level [drops a callee that is late beside the others](../block-drafts.md). The ten now wait 3.3 rounds at 64 kbit/s. Slow collections no longer count against the limit on fast ones.
 
-**Test.** `test_a_member_on_a_slow_link_holds_nobody_and_is_published_later` and `test_steps_go_on_without_a_silent_callee_at_any_level` in `tests/protocol/test_block_drafts.py`.
+**Test.** `test_a_member_on_a_slow_link_holds_no_trainer_and_only_the_steps_that_hide_it` and `test_steps_go_on_without_a_silent_callee_at_any_level` in `tests/protocol/test_block_drafts.py`.
 
-**Cost.** The dropped step needs another block, and where it waits for no full batch, it may then be exposed, as any slow trainer's is. A plain update still holds the one batch that hides it.
+**Cost.** The dropped step needs another block, and [others to hide it](P711-dropped-step-is-exposed.md). A plain update still holds the one batch that hides it.

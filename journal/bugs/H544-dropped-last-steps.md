@@ -1,12 +1,29 @@
-# H544: a dropped step can lack a batch when training ends (open)
+# H544: a step that misses the last block can lack a batch (narrowed)
 
 **Found by.** Two runs of 1,000 real trainers on starved machines, which left 19 and 8 steps unpublished, and an independent tester (a language model) with one paused peer of 40.
+Later runs left 5 steps of 20,000 trainers and 6 of 2,000. The five were saved in the last second of training.
 
-Later runs left 5 steps of 20,000 trainers and 6 of 2,000. The five were on one machine, and saved in the last second of training, so a step that merely misses the last block has the same fate.
+**Cause.** A step that is [dropped](../block-drafts.md), or offered after the plan, needs a full batch. The next block provided one only if others still trained.
 
-**Cause.** A large collection of steps [drops a late member](../block-drafts.md) after 0.1 rounds. It needs a full batch, which the next block provides only if others still train. The step stays saved.
+**Fix.** An owner cannot know which block is the last, so each leaves a batch that can hide such steps.
 
-**Attempts.** A member that has been heard gets 0.8 rounds more, so that its whole batch is dropped first. Up to 8 batches, every member gets 0.8 rounds, which fixed the tester's case. A silent one in a larger swarm cannot be told from a phone that has vanished,
-and 20,000 phones lose some in every round. Dropping its whole batch each time would delay ten times as many steps.
+| Draft | What hides a late step | Cost |
+|---|---|---|
+| 32 batches or more, in steady training | One batch of offers always stays pending until the next block. | Ten steps of each round take a round more: 3% at 320 trainers, and 0.05% at 20,000. The last ten have a block of their own. |
+| Otherwise, 2 batches or more | A late or silent member takes its whole batch to the next block. | Ten steps for each such member. With one vanishing in every round, 48 and 100 simulated trainers made 0.93 steps a round in place of 0.945 (two seeds each). |
+| One batch | A live member is [never dropped](P711-dropped-step-is-exposed.md). | |
 
-**Test.** `test_a_short_pause_costs_no_step_its_batch` in `tests/protocol/test_block_drafts.py`, which is expected to fail with the timeout of a large swarm.
+If under half of the last block's authors are back, and they are fewer than two batches, they wait up to 2 rounds for the trainers that are missing. They also fill the batch of slow steps, with or without a loan.
+
+**Test.** `tests/protocol/test_straggler_costs.py`, and `test_a_short_pause_costs_no_step_its_batch` in `test_block_drafts.py`.
+
+## Why the rest has no fix
+
+Take two executions that are equal until every saved step has been published. In the first, nobody saves another. In the second, one phone then does, or returns from a pause with one.
+Progress requires the first to publish all its steps within some time, and the owner cannot tell the two apart before the late offer. So in the second, that step is the only unpublished one.
+
+Any estimate that counts it differs from the previous one by that step, whatever masks or zeros it travelled with. Noise that hides it leaves the estimate as wrong as it was without the step, until a later full batch removes that noise.
+So [Privacy makes it wait](H19-step-wait-takes-13-rounds.md#why-the-rest-has-no-fix). A longer wait of the last batch, or a reserve in smaller swarms, only moves the limit: at 40 trainers, a reserve would delay a quarter of all steps.
+
+Such a step stays saved through restarts, and does not become stale, since that takes K blocks. `is_waiting_for_batch` is true, a wait names the batch in its timeout, and the next night's first block has it
+(`test_a_step_that_no_other_hides_stays_saved_until_training_resumes`).

@@ -10,7 +10,7 @@
 | A burst of 11 steps was split into blocks of 8 and 3. | The round started once it had as many offers as the last block. | That applies only in steady training with full batches. |
 | A pause of 0.6 rounds left the last step of one trainer in 40 without a batch. | Its straggler timeout was 0.2 rounds. | Up to 8 batches, it is 0.8 rounds. |
 
-**What remains.** In a larger swarm, a dropped step waits until seven others train ([H544](H544-dropped-last-steps.md)). Where steps need no full batch, one whose upload takes over about 2.5 rounds is dropped and then exposed, as that of a trainer that counts as slow is.
+Late steps have their own entries: [H544](H544-dropped-last-steps.md) and [P711](P711-dropped-step-is-exposed.md).
 
 **Test.** In `tests/protocol/test_block_drafts.py`: `test_late_offers_share_the_block_although_the_owner_lacks_their_joins`, `test_an_author_that_counts_as_slow_but_is_in_time_shares_the_block_of_a_burst`
 and `test_a_plain_update_on_a_slow_link_holds_only_the_batch_that_hides_it`.

@@ -5,14 +5,22 @@ from dataclasses import replace
 import pytest
 
 from pushsum.engine.pace import Pace
-from tests.protocol.faults import expect_failure
-from tests.protocol.support import add_peer, are_published, sum_counter, wait_until
-from tests.protocol.test_block_drafts import create_fleet, submit_noise, submit_ones
-
-
-@pytest.mark.parametrize(
-    "model_scale", [1.0, pytest.param(25.0, marks=expect_failure("P711: the dropped step is uploaded alone"))]
+from pushsum.progress import step_author, step_writer
+from pushsum.wire.messages.batches import MemberRequest
+from tests.protocol.faults import pause_at_first, record_messages
+from tests.protocol.support import add_peer, are_published, get_node, restart_peer, sum_counter, wait_until
+from tests.protocol.test_block_drafts import (
+    classify_as_slow,
+    count_published,
+    create_fleet,
+    create_fleet_with_slow_link,
+    submit_noise,
+    submit_ones,
+    train_rounds,
 )
+
+
+@pytest.mark.parametrize("model_scale", [1.0, 25.0])
 def test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm(monkeypatch, model_scale):
     monkeypatch.setattr(Pace, "is_slow", False)
     size = 20_000
@@ -24,7 +32,141 @@ def test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm(monkeypatch, mode
     submit_noise(swarm, ["slow"], size, as_step=True)
     swarm.run_rounds(0.1)
     submit_noise(swarm, names, size, as_step=True)
-    swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
+    assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def train_until_released(swarm, names, round_count, size=8):
+    """Let each of `names` save a step once its last one is published or lent."""
+    for _ in range(4 * round_count):
+        for name in names:
+            count = swarm.devices[name].get_status().update_count
+            if get_node(swarm, name).engine.steps.find_released_index(count) == count:
+                submit_noise(swarm, [name], size, as_step=True)
+        swarm.run_rounds(0.25)
+
+
+@pytest.mark.parametrize("peer_count", [5, 7])
+def test_trainers_that_hide_a_late_step_go_on_without_it(monkeypatch, peer_count):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, peer_count, as_step=True)
+    train_until_released(swarm, names, 7, 20_000)
+    assert not are_published(swarm, ["slow"])
+    assert all(swarm.devices[name].get_status().update_count >= 5 for name in names)
+    assert swarm.run_rounds(120, lambda: not any(each.state.pending_steps for each in swarm.list_running()))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize("fast_count", [2, 3, 8])
+def test_the_steps_of_a_slow_trainer_get_lenders_in_a_small_swarm(monkeypatch, fast_count):
+    swarm, (slow, *fast) = create_fleet(2 + fast_count)
+    classify_as_slow(monkeypatch, swarm, [slow])
+    for update_index in range(1, 4):
+        for name in (slow, *fast):
+            submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(2)
+        assert count_published(swarm, [slow, *fast], update_index) == 1 + fast_count
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_a_slow_step_waits_for_the_next_fast_ones_and_exposes_none_of_them(monkeypatch):
+    swarm, (slow, *fast) = create_fleet(6)
+    classify_as_slow(monkeypatch, swarm, [slow])
+    train_rounds(swarm, fast, 2)
+    submit_ones(swarm, slow, as_step=True)
+    swarm.run_rounds(1.4)
+    for name in fast:
+        submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(0.1)
+    swarm.run_rounds(1)
+    assert are_published(swarm, [slow])
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_a_slow_step_is_published_after_the_fast_trainers_have_stopped(monkeypatch):
+    swarm, (slow, *fast) = create_fleet(6)
+    classify_as_slow(monkeypatch, swarm, [slow])
+    train_rounds(swarm, fast, 1)
+    submit_ones(swarm, slow, as_step=True)
+    assert swarm.run_rounds(6, lambda: are_published(swarm, [slow]))
+
+
+def test_a_round_waits_for_a_step_whose_author_lacks_the_last_block():
+    swarm, names = create_fleet(6)
+    record_messages(swarm, lambda _, receiver, phase: receiver == names[0] and phase == "block")
+    for round_count in (1.2, 0.5):
+        for name in names:
+            submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(round_count)
+    swarm.network.intercept = None
+    assert swarm.run_rounds(8, lambda: count_published(swarm, names, 2) == len(names))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.fixture
+def held_steps(monkeypatch):
+    monkeypatch.setattr(step_author.StepAuthor, "needs_full_batch", True)
+    monkeypatch.setattr(step_writer, "_STRAGGLER_BATCH_COUNT", 0)
+
+
+@pytest.mark.parametrize("reserve_batch_count", [32, 3])
+@pytest.mark.parametrize("pause_rounds", [0.6, 1.8])
+def test_a_last_step_that_is_dropped_from_its_batch_is_published(
+    held_steps, monkeypatch, reserve_batch_count, pause_rounds
+):
+    monkeypatch.setattr(step_writer, "_MIN_RESERVE_BATCH_COUNT", reserve_batch_count)
+    swarm, names = create_fleet(26)
+    train_rounds(swarm, names, 1)
+    for name in names:
+        submit_ones(swarm, name, as_step=True)
+    device = pause_at_first(swarm, MemberRequest)
+    swarm.run_rounds(pause_rounds)
+    assert count_published(swarm, names, 2) >= len(names) - 8
+    device.resume()
+    assert swarm.run_rounds(2, lambda: count_published(swarm, names, 2) == len(names))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_a_step_that_misses_the_last_block_of_a_large_swarm_is_published(held_steps, monkeypatch, is_slow):
+    monkeypatch.setattr(step_writer, "_MIN_RESERVE_BATCH_COUNT", 3)
+    swarm, (late, *names) = create_fleet(26)
+    classify_as_slow(monkeypatch, swarm, [late] * is_slow)
+    train_rounds(swarm, names, 4)
+    submit_ones(swarm, late, as_step=True)
+    assert swarm.run_rounds(2, lambda: not any(each.state.pending_steps for each in swarm.list_running()))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_the_reserve_is_published_if_no_step_needs_it(held_steps, monkeypatch):
+    monkeypatch.setattr(step_writer, "_MIN_RESERVE_BATCH_COUNT", 3)
+    swarm, names = create_fleet(26)
+    train_rounds(swarm, names, 4)
+    assert swarm.run_rounds(2, lambda: not any(each.state.pending_steps for each in swarm.list_running()))
+
+
+def test_a_step_that_no_other_hides_stays_saved_until_training_resumes(held_steps):
+    swarm, (late, *names) = create_fleet(8)
+    train_rounds(swarm, names, 2)
+    submit_ones(swarm, late, as_step=True)
+    swarm.run_rounds(100)
+    restart_peer(swarm, late)
+    swarm.run_rounds(4)
+    status = swarm.devices[late].get_status()
+    assert (status.mixed_update_index, status.is_waiting_for_batch) == (0, True)
+    train_rounds(swarm, names, 2)
+    assert swarm.devices[late].get_status().mixed_update_index == 1
+    assert (sum_counter(swarm, "exposed_uploads"), sum_counter(swarm, "stale_steps_dropped")) == (0, 0)
+
+
+def test_a_slow_step_is_published_although_no_trainer_can_lend(held_steps, monkeypatch):
+    swarm, (slow, *fast) = create_fleet(10)
+    classify_as_slow(monkeypatch, swarm, [slow])
+    submit_ones(swarm, slow, as_step=True)
+    for _ in range(11):
+        for name in 2 * fast:
+            submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(1)
+    assert are_published(swarm, [slow])
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 

@@ -37,6 +37,10 @@ class AuthorHistory:
             return offer
         return replace(offer, is_slow=True, capability=min(offer.capability, Capability.SLOW))
 
+    def record_late_author(self, peer_id: int) -> None:
+        """Count `peer_id` as slow, since its batch has named it as alive and late."""
+        self._penalties.put(peer_id, max(self._penalties.get(peer_id, 0), _SLOW_PENALTY))
+
     def is_slowest(self, offer: EntryOffer) -> bool:
         """Return whether the author of `offer` needs a collection that drops nobody."""
         return self._penalties.get(offer.author.peer_id, 0) >= _SLOWEST_PENALTY

@@ -84,6 +84,8 @@ class BatchTask:
         # From UNMASKING on: the zeros whose masks cancel those at both ends of the chain.
         self._closing_upload: MaskedUpload | None = None
         self.result: Sum | None = None
+        # The live members for which it has ended without a sum.
+        self.late_member_ids: list[int] = []
         self._invite_members(members)
 
     def advance(self) -> None:
@@ -162,6 +164,10 @@ class BatchTask:
         elif is_overdue and not self._needs_members(pending):
             context.counters["stragglers_dropped"] += len(pending)
             self.cancel()
+            is_kept = collection.keeps_live_members and (is_alive or not collection.kind.needs_full_batch)
+            if is_kept and self._count_other_updates(pending) >= self._min_count:
+                self.late_member_ids = [each.contact.peer_id for each in pending]
+                self._repeat_batch([])
 
     def _hides_plain_updates(self, pending: Sequence[Call[CallBody]]) -> bool:
         """Return whether a dropped update would lose a full batch. Unlike a step, it cannot count on a later one."""

@@ -145,7 +145,7 @@ class Collector:
             return
         if is_draining and not any(each.is_slow for each in self._drafts):
             return
-        first_at = next(iter(self._pending.values())).first_at
+        first_at = self._find_first_offer_time()
         waited_at = first_at + clock.period_s
         if not is_alone and not (self._is_round_due(first_at) and clock.is_due(self._recheck_at)):
             return
@@ -166,6 +166,10 @@ class Collector:
     @property
     def _batch_size(self) -> int:
         return self._context.settings.min_aggregation_count + plan.SPARE_MEMBER_COUNT
+
+    def _find_first_offer_time(self) -> float:
+        """Return the time from which the next round's waits count."""
+        return next(iter(self._pending.values())).first_at
 
     def _is_full(self, *, is_slow: bool) -> bool:
         return sum(each.is_slow == is_slow for each in self._drafts) >= _MAX_DRAFT_COUNT
@@ -301,7 +305,10 @@ class Collector:
                     if not (draft := self._open_draft(kind, part)).is_slow:
                         fast_draft = draft
                         draft.closes_at = closes_at if self._context.clock.now < closes_at else -math.inf
-                    self._start_collection(draft, self._withhold_reserve(part) if is_early and draft.is_open else part)
+                    has_reserve = draft.has_reserve or (
+                        is_early and draft.is_open and len(part) >= 2 * self._batch_size
+                    )
+                    self._start_collection(draft, self._withhold_reserve(part) if has_reserve else part)
         self._burst_sample = -math.inf, 0, False
         self.round_count += self._started_at == self._context.clock.now
         if has_postponed:
@@ -347,9 +354,9 @@ class Collector:
         self._started_at = context.clock.now
         return draft
 
-    def _withhold_reserve(self, offers: Sequence[EntryOffer]) -> Sequence[EntryOffer]:
+    def _withhold_reserve(self, offers: Sequence[EntryOffer]) -> list[EntryOffer]:
         """Return `offers` without the last batch, which stays pending to fill that of the offers that are to come."""
-        return offers[: -self._batch_size] if len(offers) >= 2 * self._batch_size else offers
+        return list(offers[: -self._batch_size])
 
     def _extend_draft(self, draft: BlockDraft) -> None:
         """Start a collection for the offers that have arrived since the last one of `draft`, or close it."""
@@ -363,6 +370,7 @@ class Collector:
             return
         offers, self._burst_sample = self._select_additions(draft), (-math.inf, 0, False)
         if is_last:
+            offers = self._withhold_reserve(offers) if draft.has_reserve else offers
             is_full = (sum(each.has_update for each in offers) or len(offers)) >= min_count
             for part in filter(None, separate_slow_offers(offers, self._min_count) if is_full else ()):
                 self._start_collection(draft, part)
@@ -388,7 +396,8 @@ class Collector:
         # A lost step has the next block, and a single batch has had two attempts.
         is_first_loss = not finished.retry_count and len(finished.batches) > 1 and not finished.is_slow
         may_retry = is_first_loss and draft.offer_kind.lane is not Lane.STEP and self._tasks.epochs is None
-        if lost and (may_retry or finished.collection.keeps_members):
+        is_held_step = draft.offer_kind.lane is Lane.STEP and draft.offer_kind.needs_full_batch
+        if lost and (may_retry or (finished.collection.keeps_members and not is_held_step)):
             self._start_collection(draft, lost, finished.retry_count + 1)
 
     def _take_block(self, draft: BlockDraft) -> tuple[OpenCollection, Sum]:
@@ -409,6 +418,9 @@ class Collector:
         may_retry = retry_count < _MAX_RETRY_COUNT and self._context.clock.now < until
         return _KEPT_BATCH_TIMEOUTS, may_retry and not any(each.is_stopping for each in offers)
 
+    def _keeps_live_members(self, draft: BlockDraft, offers: Sequence[EntryOffer]) -> bool:
+        return False
+
     def _start_collection(self, draft: BlockDraft, offers: Sequence[EntryOffer], retry_count: int = 0) -> None:
         context, collection, epochs = self._context, draft.collection, self._tasks.epochs
         is_first = not (draft.running or draft.finished or retry_count)
@@ -425,6 +437,7 @@ class Collector:
             collection = replace(collection, straggler_timeout_s=timeout_s, keeps_members=keeps_members)
         elif self._may_drop_slow(offers) and not any(map(self._history.is_slowest, offers)):
             collection = replace(collection, straggler_timeout_s=_SLOW_TIMEOUTS * context.connections.timeouts.base_s)
+        collection = replace(collection, keeps_live_members=self._keeps_live_members(draft, offers))
         task: SumTask
         if epochs is None or epochs.try_bypass_epoch(offers):
             batches = self._plan_batches(draft, offers)

@@ -52,6 +52,8 @@ class BlockDraft:
     author_ids: set[int] = field(default_factory=set)
     # When `total` is written even if collections are running.
     write_at: float = math.inf
+    # Whether one batch of offers stays pending until the next block, to hide the steps that miss this one.
+    has_reserve: bool = False
 
     @property
     def is_open(self) -> bool:

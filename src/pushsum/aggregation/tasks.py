@@ -18,6 +18,7 @@ from pushsum.aggregation.plan import plan_children
 from pushsum.aggregation.stragglers import StragglerWatch, count_levels
 from pushsum.base.arrays import Bounds
 from pushsum.base.contacts import Contact
+from pushsum.base.limits import BoundedDict
 from pushsum.compression.projection import get_projector
 from pushsum.errors import ProtocolError
 from pushsum.roster.context import Context
@@ -213,6 +214,8 @@ class Tasks:
         self._half_requests: list[tuple[Request[CallBody], HalfRequest, float]] = []
         # Also the finished ones, whose stopping members ask for the outcome.
         self._metric_batches: deque[BatchTask] = deque(maxlen=_MAX_METRIC_BATCH_COUNT)
+        # By collection id, the `BatchTask.late_member_ids` of this peer's recent batches.
+        self.late_member_ids = BoundedDict[int, list[int]](_MAX_TASK_COUNT)
 
     @property
     def is_summing_metrics(self) -> bool:
@@ -269,6 +272,8 @@ class Tasks:
             task.cancel()
             return True
         task.advance()
+        if isinstance(task, BatchTask) and task.late_member_ids:
+            self.late_member_ids.put(collection.collection_id, task.late_member_ids)
         if task.result is not None:
             _send_sum(self._context, request, task.result, collection)
         return task.result is not None

@@ -82,7 +82,9 @@ class StepAuthor:
         self._is_slow = False
         # Those of the last step, if this run has saved it and prepared no upload since.
         self._unsent_indexes: IndexRange | None = None
-        # Until then, that step's `data` and its integers, if those are narrow. Decoding takes a third of an invitation.
+        # Those of that step, and the `collector_id` of its only uploads, none of which was for a loan.
+        self._tried: tuple[IndexRange, int] | None = None
+        # Until its first upload, that step's `data` and narrow integers. Decoding takes a third of an invitation.
         self._unsent_mass: tuple[bytes, FixedPoint] | None = None
         self._loan: _Loan | None = None
         wait_s = _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
@@ -198,7 +200,12 @@ class StepAuthor:
         is_repeated = self._loan is not None and self._loan.collection_id == collection.collection_id
         if self._context.state.is_forked or (is_repeated and not self._count_lent_entries()):
             return None
-        if collection.kind.has_lenders and self._may_lend() and not self._is_slow:
+        # A collector invites an author again only after the earlier collection has ended without its step.
+        is_retry = [(each.update_indexes, collection.collector_id) for each in self.log.entries] == [self._tried]
+        may_lend, self._tried = is_retry or self._may_lend(), None
+        if may_lend and not collection.kind.has_lenders:
+            self._tried = self.log.entries[0].update_indexes, collection.collector_id
+        elif may_lend and not self._is_slow:
             clock, indexes, route = self._context.clock, self.log.entries[0].update_indexes, self._tracker.route
             until = clock.now + clock.staleness_limit_s / 2
             owner_incarnation = route.heartbeat.owner.incarnation if route else None

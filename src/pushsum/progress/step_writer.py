@@ -3,6 +3,7 @@
 import math
 from collections.abc import Sequence
 from dataclasses import replace
+from itertools import islice
 from weakref import ref
 
 from pushsum.accounts.branches import BranchHead, StepBlock
@@ -15,6 +16,7 @@ from pushsum.aggregation.drafts import BlockDraft, OpenCollection
 from pushsum.aggregation.plan import separate_slow_offers
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
+from pushsum.base.limits import BoundedDict
 from pushsum.compression.projection import Projection
 from pushsum.progress.divisor import compute_divisor
 from pushsum.progress.step_compression import plan_projection, round_block
@@ -28,6 +30,8 @@ from pushsum.wire.messages.offers import EntryOffer
 _LOAN_INTERVAL_ROUNDS = 6
 # The batch stays full if this many of its members fail.
 _SPARE_LENDER_COUNT = 1
+# Slow steps that have found no lenders for this long take fast ones into their batch, whose trainers then wait.
+_MAX_LOAN_WAIT_ROUNDS = 8
 _BURST_ROUNDS = 0.1
 # Late steps shorten their block or need one of their own, so they are collected at most this often.
 _LATE_INTERVAL_ROUNDS = 6
@@ -45,6 +49,14 @@ _OPEN_ROUNDS = 0.1
 # A dropped step only waits for the next block. So the straggler timeout is a base timeout for this many batches, and
 # falls to this fraction as more authors would wait.
 _STRAGGLER_BATCH_COUNT, _MIN_STRAGGLER_TIMEOUTS = 8, 1 / 8
+# Any block may be the last, and the steps that miss it need others to hide them. In steady training, a draft of this
+# many batches leaves one pending. Otherwise, from the second count, a late member takes its batch to the next block.
+_MIN_RESERVE_BATCH_COUNT, _MIN_KEPT_BATCH_COUNT = 32, 2
+# That batch waits for the missing trainers until the block is this old.
+_LAST_BATCH_ROUNDS = 2
+# A step that needs no full batch is exposed if it misses the last. So a round waits this long for an author that has
+# saved one before it has received the block of its previous step.
+_CATCH_UP_ROUNDS, _MAX_CATCH_UP_COUNT = 2, 64
 
 
 class StepWriter(Collector):
@@ -71,6 +83,8 @@ class StepWriter(Collector):
         self._written_at, self._expected_count, self._trainer_count = -math.inf, 0, 0
         # Whether its steps needed a full batch, or had no masks.
         self._are_steps_held = False
+        # By peer id, until when a round waits for the next offer of such an author.
+        self._awaited_until = BoundedDict[int, float](_MAX_CATCH_UP_COUNT)
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
         # `Timeouts.request_s` as of the last advance, since it is too costly to compute for each offer.
         self._request_s = context.connections.timeouts.request_s
@@ -84,6 +98,8 @@ class StepWriter(Collector):
             super().handle_offer(offer)
             if offer.kind.needs_full_batch and previous_count < self._context.settings.min_aggregation_count:
                 self._delay_overdue_round()
+        if not offer.kind.needs_full_batch:
+            self._record_catch_up(offer)
 
     def take_finished(self) -> list[tuple[OpenCollection, Sum]]:
         """Return no sum of steps on a model that another origin has replaced since their collection started."""
@@ -126,16 +142,42 @@ class StepWriter(Collector):
         if self._find_own_head() is not None:
             self._write_block(successor.incarnation, Sum(), 1.0)
 
+    @property
+    def _is_steady(self) -> bool:
+        clock = self._context.clock
+        is_recent = clock.now < self._written_at + _STEADY_ROUNDS * clock.period_s
+        return is_recent and self._expected_count >= self._context.settings.min_aggregation_count
+
+    @property
+    def _has_loan(self) -> bool:
+        return any(each.collection.kind.has_lenders for each in self._drafts)
+
+    def _record_catch_up(self, offer: EntryOffer) -> None:
+        clock, counted, peer_id = self._context.clock, self._replica.progress.manifest, offer.author.peer_id
+        is_ahead = self._min_count and counted.overlaps(offer.manifest) and counted | offer.manifest != counted
+        if not is_ahead or offer.is_stopping:
+            self._awaited_until.pop(peer_id, None)
+        elif peer_id not in self._awaited_until:
+            self._awaited_until.put(peer_id, clock.now + _CATCH_UP_ROUNDS * clock.period_s)
+
+    def _is_training_ending(self, offered_count: int) -> bool:
+        return self._is_steady and 2 * offered_count < self._expected_count
+
+    def _find_first_offer_time(self) -> float:
+        """A slow step that waits for lenders must not make the first of them overdue, and so expose those."""
+        pending = self._pending.values() if self._min_count else ()
+        times = (each.first_at for each in pending if each.offer.kind.needs_full_batch or not each.offer.is_slow)
+        return next(times, super()._find_first_offer_time())
+
     def _compute_quiet_rounds(self, offered_count: int) -> float:
-        clock, quiet_rounds = self._context.clock, super()._compute_quiet_rounds(offered_count)
+        quiet_rounds = super()._compute_quiet_rounds(offered_count)
         min_count = self._context.settings.min_aggregation_count
         if offered_count < min_count or self._tasks.epochs is not None:
             return quiet_rounds
         if self._replica.progress.branches and self._have_all_offered(offered_count):
             return 0.0
         # The last block predicts the next only in steady training, and the offers that this misses must not be exposed.
-        is_steady = self._expected_count >= min_count and clock.now < self._written_at + _STEADY_ROUNDS * clock.period_s
-        if not (is_steady and self._are_steps_held) or offered_count < _RETURNED_FRACTION * self._expected_count:
+        if not (self._is_steady and self._are_steps_held) or offered_count < _RETURNED_FRACTION * self._expected_count:
             return quiet_rounds
         if offered_count >= max(self._expected_count, self._trainer_count):
             slow_count = sum(each.offer.is_slow for each in self._pending.values())
@@ -169,7 +211,25 @@ class StepWriter(Collector):
         is_early = count < _RETURNED_FRACTION * self._expected_count
         if is_early and not clock.is_due(self._written_at + wait_rounds * clock.period_s):
             return False
+        until = max(self._awaited_until.values(), default=-math.inf)
+        if self._may_be_last_batch():
+            until = max(until, self._written_at + _LAST_BATCH_ROUNDS * clock.period_s)
+        if not (clock.is_due(until) or any(each.offer.is_stopping for each in self._pending.values())):
+            return False
         return has_burst_passed or self._have_offers_ended(max(first_at + clock.period_s, waited_at))
+
+    def _may_be_last_batch(self) -> bool:
+        """Return whether the pending offers may be all that can hide the steps of the trainers that are missing."""
+        count = len(self._pending)
+        if not (self._min_count and self._are_steps_held and count < 2 * self._batch_size):
+            return False
+        return self._is_training_ending(count) and self._count_expected_authors() > count
+
+    def _withhold_reserve(self, offers: Sequence[EntryOffer]) -> list[EntryOffer]:
+        """A step of zeros hides nobody, and a stopping author cannot wait."""
+        candidates = (each.author.peer_id for each in reversed(offers) if each.has_update and not each.is_stopping)
+        reserve_ids = set(islice(candidates, self._batch_size))
+        return [each for each in offers if each.author.peer_id not in reserve_ids]
 
     def _compute_closing_time(self, first_at: float) -> float:
         return self._context.clock.now + _OPEN_ROUNDS * self._context.clock.period_s
@@ -186,6 +246,27 @@ class StepWriter(Collector):
             offers = [each for each in offers if each.step_levels and not (projection.divisor and each.needs_all_rows)]
         return offers
 
+    def _finish_collection(self, draft: BlockDraft, finished: OpenCollection, result: Sum) -> None:
+        """Repeat a single batch that has ended for late members. The others then lend their steps to hide those."""
+        running_count = len(draft.running)
+        super()._finish_collection(draft, finished, result)
+        late_ids = self._tasks.late_member_ids.pop(finished.collection.collection_id, [])
+        if not late_ids or len(finished.batches) > 1 or len(draft.running) == running_count:
+            return
+        for peer_id in late_ids:
+            self._history.record_late_author(peer_id)
+        offers = [self._history.classify_offer(self._take_latest_offer(each)) for each in finished.offers]
+        offers = [each for each in offers if not self._is_outdated(each)]
+        draft.author_ids -= {each.author.peer_id for each in finished.offers}
+        for part in filter(None, self._fill_slow_batch(draft.offer_kind, offers, is_last_chance=True)):
+            self._start_collection(self._open_draft(draft.offer_kind, part), part)
+
+    def _take_latest_offer(self, offer: EntryOffer) -> EntryOffer:
+        """Return the deferred offer of the same author, unless it only repeats `offer`."""
+        deferred = self._deferred.pop(offer.author.peer_id, None)
+        has_changed = deferred and (deferred.offer.is_stopping or deferred.offer.manifest != offer.manifest)
+        return deferred.offer if deferred and has_changed else offer
+
     def _take_block(self, draft: BlockDraft) -> tuple[OpenCollection, Sum]:
         if not draft.is_slow and draft.total.manifest:
             self._written_at, self._expected_count = self._context.clock.now, len(draft.author_ids) + len(self._pending)
@@ -197,7 +278,14 @@ class StepWriter(Collector):
         if self._min_count and not draft.offer_kind.needs_full_batch:
             return super()._plan_stragglers(draft, offers, retry_count)
         timeout_count = _STRAGGLER_BATCH_COUNT * self._batch_size / len(draft.author_ids)
-        return min(1.0, max(_MIN_STRAGGLER_TIMEOUTS, timeout_count)), False
+        has_batches = len(draft.author_ids) >= _MIN_KEPT_BATCH_COUNT * self._batch_size
+        keeps_members = bool(self._min_count) and has_batches and not draft.has_reserve
+        return min(1.0, max(_MIN_STRAGGLER_TIMEOUTS, timeout_count)), keeps_members
+
+    def _keeps_live_members(self, draft: BlockDraft, offers: Sequence[EntryOffer]) -> bool:
+        """Otherwise a late step would be exposed, or lose the only batch that may be able to hide it."""
+        is_single_batch = len(draft.author_ids) < 2 * self._batch_size
+        return bool(self._min_count) and (is_single_batch or not draft.offer_kind.needs_full_batch)
 
     def _delay_overdue_round(self) -> None:
         """Steps arrive in bursts. A round that started with its first full batch would leave the rest without one."""
@@ -249,22 +337,41 @@ class StepWriter(Collector):
 
     def _split_by_speed(self, kind: UploadKind, offers: Sequence[EntryOffer], min_count: int) -> list[list[EntryOffer]]:
         """A fast trainer waits for slow ones only if its step could not be published otherwise."""
-        fast, slow = separate_slow_offers(offers, 0)
-        if not kind.needs_full_batch:
-            return [fast, slow]
-        if self._count_fast_trainers() < min_count:
+        clock, fast_count = self._context.clock, self._count_fast_trainers()
+        if kind.needs_full_batch and fast_count < min_count:
+            fast, slow = separate_slow_offers(offers, 0)
             return [slow + fast]
-        slow_count = sum(each.has_update for each in slow) or len(slow)
-        if 0 < slow_count < min_count and (lenders := self._draw_lenders(fast, min_count - slow_count)):
+        first_at = next((each.first_at for each in self._pending.values() if each.offer.is_slow), clock.now)
+        is_overdue = clock.now >= first_at + _MAX_LOAN_WAIT_ROUNDS * clock.period_s
+        is_last_chance = (is_overdue and not self._has_loan) or self._is_training_ending(len(offers))
+        fast, slow = self._fill_slow_batch(kind, offers, is_last_chance=is_last_chance)
+        if kind.needs_full_batch:
+            return [each for each in (fast, slow) if len(each) >= min_count]
+        slow_count, is_urgent = sum(each.has_update for each in slow), any(each.is_stopping for each in slow)
+        awaits_lenders = 0 < slow_count < min_count <= slow_count + fast_count and not (is_overdue or is_urgent)
+        return [fast] if awaits_lenders else [fast, slow]
+
+    def _fill_slow_batch(
+        self, kind: UploadKind, offers: Sequence[EntryOffer], *, is_last_chance: bool
+    ) -> tuple[list[EntryOffer], list[EntryOffer]]:
+        """Return the offers of a fast and of a slow collection. With `is_last_chance`, the second needs no loan."""
+        clock, (fast, slow) = self._context.clock, separate_slow_offers(offers, 0)
+        slow_count = sum(each.has_update for each in slow) or len(slow) * kind.needs_full_batch
+        if not 0 < slow_count < self._min_count:
+            return fast, slow
+        # A step that needs no full batch cannot wait for the next loan, since it is exposed if training ends.
+        is_early = kind.needs_full_batch and clock.now < self._lent_at + _LOAN_INTERVAL_ROUNDS * clock.period_s
+        if not is_early and (lenders := self._draw_lenders(fast, self._min_count - slow_count)):
             lender_ids = {each.author.peer_id for each in lenders}
-            fast, slow = [each for each in fast if each.author.peer_id not in lender_ids], slow + lenders
-        return [each for each in (fast, slow) if len(each) >= min_count]
+            return [each for each in fast if each.author.peer_id not in lender_ids], slow + lenders
+        if is_last_chance and not any(each.is_stopping for each in fast):
+            return separate_slow_offers(offers, self._min_count)
+        return fast, slow
 
     def _draw_lenders(self, fast: list[EntryOffer], needed_count: int) -> list[EntryOffer]:
         """Return the offers that fill a batch of slow trainers now, if any. They leave a full batch, or none."""
-        context, candidates = self._context, [each for each in fast if each.may_lend]
-        is_early = context.clock.now < self._lent_at + _LOAN_INTERVAL_ROUNDS * context.clock.period_s
-        if is_early or len(candidates) < needed_count or any(each.collection.kind.has_lenders for each in self._drafts):
+        context, candidates = self._context, [each for each in fast if each.may_lend and not each.is_stopping]
+        if len(candidates) < needed_count or self._has_loan:
             return []
         count = min(needed_count + _SPARE_LENDER_COUNT, len(candidates))
         if len(fast) - count >= context.settings.min_aggregation_count:
@@ -272,9 +379,10 @@ class StepWriter(Collector):
         return candidates if len(candidates) == len(fast) else []
 
     def _open_draft(self, kind: UploadKind, offers: Sequence[EntryOffer]) -> BlockDraft:
-        slow_count = sum(each.is_slow for each in offers)
+        fast = [each for each in offers if not each.is_slow]
         has_fast_batch = self._count_fast_trainers() >= self._context.settings.min_aggregation_count
-        has_lenders = has_fast_batch and 0 < slow_count < len(offers)
+        has_lenders = 0 < len(fast) < len(offers) and all(each.may_lend for each in fast)
+        has_lenders &= has_fast_batch or not kind.needs_full_batch
         levels = [each.step_levels for each in offers]
         is_sparse = self._context.settings.step_rows == "sparse" and not any(each.needs_all_rows for each in offers)
         divisor = self._predict_divisor(self._find_oldest_base(offers)) if is_sparse else None
@@ -282,6 +390,8 @@ class StepWriter(Collector):
         projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, divisor)
         draft = super()._open_draft(kind, offers)
         draft.collection = replace(draft.collection, kind=replace(kind, has_lenders=has_lenders, projection=projection))
+        is_large = sum(each.has_update for each in offers) >= _MIN_RESERVE_BATCH_COUNT * self._batch_size
+        draft.has_reserve = is_large and self._is_steady and kind.needs_full_batch
         return draft
 
     def _start_collection(self, draft: BlockDraft, offers: Sequence[EntryOffer], retry_count: int = 0) -> None:

@@ -35,6 +35,7 @@ _RULES: tuple[tuple[tuple[ModuleType, str, tuple[object, ...]], ...], ...] = (
         (join_gossip, "_LARGE_REPLY_JOIN_COUNT", (2,)),
         (join_gossip, "_JOINS_PER_BUCKET", (1,)),
     ),
+    ((step_writer, "_MIN_RESERVE_BATCH_COUNT", (2,)), (plan, "SPARE_MEMBER_COUNT", (0,))),
 )
 
 

@@ -66,6 +66,8 @@ class Collection:
     # The same for all collections of one lane and term of an owner, which number them in the order of their starts.
     collector_id: Identifier = 0
     sequence_number: Height = 0
+    # Like `keeps_members`, but only for a full batch, and for a member whose call has not failed.
+    keeps_live_members: bool = False
 
     def check_invariants(self) -> None:
         if (self.kind.lane is Lane.METRIC) != (self.metric_layout is not None):
