@@ -14,7 +14,7 @@ from pushsum.progress import step_author, step_writer
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MassRequest, MemberRequest
 from pushsum.wire.messages.trees import HolderRequest, SumRequest
-from tests.protocol.faults import expect_failure, pause_at_first, record_messages
+from tests.protocol.faults import pause_at_first, record_messages
 from tests.protocol.support import (
     FixedWorkload,
     add_peer,
@@ -143,11 +143,15 @@ def create_fleet_with_slow_link(monkeypatch, peer_count, *, as_step):
     return swarm, names
 
 
-def test_a_member_on_a_slow_link_holds_nobody_and_is_published_later(monkeypatch):
+def test_a_member_on_a_slow_link_holds_no_trainer_and_only_the_steps_that_hide_it(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)
-    assert swarm.run_rounds(4, lambda: are_published(swarm, names))
+    steps = [get_node(swarm, name).engine.steps for name in names]
+    assert swarm.run_rounds(
+        4, lambda: all(each.find_released_index(1) == 1 for each in steps) and count_published(swarm, names) == 3
+    )
     assert sum_counter(swarm, "stragglers_dropped") == 1
-    assert swarm.run_rounds(120, lambda: are_published(swarm, ["slow"]))
+    assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
+    assert sum_counter(swarm, "exposed_uploads") == 0
 
 
 @pytest.mark.parametrize("peer_count", [7, 21])
@@ -296,7 +300,7 @@ def test_the_slowest_author_holds_only_one_batch_of_slow_ones(monkeypatch):
     train_rounds(swarm, names[20:], 1)
     record_messages(swarm, lambda sender, _, phase: sender == slowest and phase == "upload")
     train_rounds(swarm, [slowest, *slow], 5)
-    assert are_published(swarm, slow)
+    assert count_published(swarm, slow) == len(slow) - 4
     train_rounds(swarm, [slowest, *slow], 5)
     assert count_published(swarm, slow, 3) >= len(slow) - 4
 
@@ -357,9 +361,7 @@ def test_late_offers_share_the_block_although_the_owner_lacks_their_joins(monkey
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
-@pytest.mark.parametrize(
-    "is_large", [False, pytest.param(True, marks=expect_failure("H544: a dropped last step has no full batch"))]
-)
+@pytest.mark.parametrize("is_large", [False, True])
 def test_a_short_pause_costs_no_step_its_batch(monkeypatch, is_large):
     if is_large:
         monkeypatch.setattr(step_writer, "_STRAGGLER_BATCH_COUNT", 0)
@@ -370,7 +372,8 @@ def test_a_short_pause_costs_no_step_its_batch(monkeypatch, is_large):
     device = pause_at_first(swarm, MemberRequest)
     swarm.run_rounds(0.6)
     device.resume()
-    assert swarm.run_rounds(0.3, lambda: are_published(swarm, names))
+    # In a large swarm, the block has not waited for it, and its batch waits for other late steps.
+    assert swarm.run_rounds(2 if is_large else 0.3, lambda: are_published(swarm, names))
 
 
 def test_a_burst_of_more_trainers_than_the_last_block_had_is_not_split():
