@@ -17,7 +17,7 @@ from types import SimpleNamespace
 import numpy as np
 
 from pushsum.accounts.branches import Branch, BranchHead, BranchHeader, ChainTotal, Progress, StepBlock
-from pushsum.accounts.cohorts import StepBase
+from pushsum.accounts.cohorts import StepBase, find_first_cohort
 from pushsum.accounts.joins import Join
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Lane, SumHeader
@@ -25,7 +25,7 @@ from pushsum.base.contacts import Contact
 from pushsum.base.saved_clock import SavedClock
 from pushsum.base.weights import to_units
 from pushsum.overlay.clock import Clock
-from pushsum.progress.activity import Activity, Announcer, limit_step_weight
+from pushsum.progress.activity import Activity, Announcer
 from pushsum.progress.trainer_table import MAX_EXCESS_FRACTION, TrainerTable
 from pushsum.settings import SwarmSettings
 from pushsum.storage.migrations.format3_merges import Format3Progress
@@ -171,10 +171,11 @@ class StepModel:
         step.last_base_step_count = trainer.activity.get_last_base(trainer.context, 0)
         if self.mutant is Mutant.BASE_IS_TAKEN_AT_SAVE:
             step.base = replace(step.base, step_count=trainer.state.progress[0].step_count)
-        step.weight = limit_step_weight(trainer.state, [step.base], trainer.weight)
-        step.is_unlimited = step.weight > limit_step_weight(
-            SimpleNamespace(progress=[self.progress]), [step.base], step.weight
-        )
+        step.weight = trainer.activity.limit_weight(trainer.context, trainer.weight, None)
+        has_block = find_first_cohort(trainer.state.progress[0].cohorts, step.base.step_count) is not None
+        if not has_block and (cohort := find_first_cohort(self.progress.cohorts, step.base.step_count)):
+            reserved_weight = cohort.compute_reserved_weight(step.base.announced_weight, is_first=step.base.is_first)
+            step.is_unlimited = step.weight > reserved_weight
         if self.mutant is Mutant.WEIGHT_IS_NOT_LIMITED:
             step.weight = trainer.weight
         step.manifest = Manifest.from_range(trainer.peer_id, trainer.label, trainer.label + 1)

@@ -59,6 +59,17 @@ def test_a_weight_that_rises_before_its_peer_knows_of_the_first_block_keeps_the_
     assert get_value(swarm, "owner") == pytest.approx(1)
 
 
+def test_a_weight_that_rises_before_the_first_block_counts_whole():
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(1)
+    announce_steps(swarm, "b", 3.0)
+    finish_jobs(swarm, "a")
+    assert get_value(swarm, "owner") == pytest.approx(0.25)
+    finish_jobs(swarm, "b", 3.0)
+    assert get_value(swarm, "owner") == pytest.approx(1)
+
+
 def stop_peer(swarm, name, *, is_permanent=False):
     device = swarm.devices[name]
     device.hand_over(is_permanent=is_permanent)

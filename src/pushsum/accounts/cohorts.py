@@ -7,7 +7,7 @@ See journal/divisor.md.
 """
 
 from collections.abc import Iterable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import accumulate
 from typing import Annotated
 
@@ -25,6 +25,7 @@ class StepBase:
 
     # `BranchHeader.step_count`, which only a block with steps raises.
     step_count: Height
+    # The least, if there were several. An owner knows whether a greater one has reached it in time.
     announced_weight: CohortWeight
     # Whether the author had never saved a step, so that `announced_weight` may be a guess.
     is_first: bool = False
@@ -38,8 +39,16 @@ class StepStart:
     round_index: int
     # `BranchHeader.step_count` of each stripe.
     step_counts: tuple[int, ...]
-    # The least that has been announced since. Every block that has counted the step has reserved at least that.
+    # The last that was announced before the peer had a block with a step from that base, or a lower one since.
     weight: float
+    # The least that has been announced. A rise can have come too late for a block that the peer got afterwards.
+    min_weight: float = field(compare=False)
+
+    def change_weight(self, histories: Iterable["Cohorts"], weight: float) -> "StepStart":
+        """`histories` has the peer's cohorts of each stripe."""
+        is_reserved = any(map(find_first_cohort, histories, self.step_counts))
+        min_weight = min(self.min_weight, weight)
+        return replace(self, weight=min(self.weight, weight) if is_reserved else weight, min_weight=min_weight)
 
 
 @dataclass(frozen=True, slots=True)

@@ -18,7 +18,7 @@ from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import StepQueueFullError
-from pushsum.progress.activity import Activity, is_untrained, limit_step_weight
+from pushsum.progress.activity import Activity, is_untrained
 from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
 from pushsum.progress.step_compression import fits_levels
 from pushsum.progress.step_staleness import drop_step, is_committed
@@ -115,11 +115,8 @@ class Steps:
 
     def limit_weight(self, step_weight: float, base_round_index: int | None) -> float:
         """Return the weight that `save_step` would give a step now."""
-        bases = self._activity.find_bases(self._context, step_weight, base_round_index)
-        if not all(each.tracker.route for each in self._stripes):
-            # A peer that hears no owner may have missed the first block after its base.
-            return min(step_weight, bases[0].announced_weight)
-        return limit_step_weight(self._context.state, bases, step_weight)
+        is_connected = all(each.tracker.route for each in self._stripes)
+        return self._activity.limit_weight(self._context, step_weight, base_round_index, is_connected=is_connected)
 
     def save_step(
         self,

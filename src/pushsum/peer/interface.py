@@ -68,7 +68,7 @@ class PeerInterface(Protocol):
 
         Call it when you have read the estimate from which you train. It lasts until the step is saved, for at most
         `staleness_limit_rounds`, also across a `suspend` or a restart of the peer. A `step_weight` of 0 withdraws it,
-        as `leave` does. Another call can lower the weight, but raises it only for a step from a later model.
+        as `leave` does.
         """
 
     def get_receipt(self, update_id: str) -> Receipt | None:

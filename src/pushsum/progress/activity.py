@@ -68,36 +68,40 @@ class Activity:
         return self.step_weight if now < self.until and (self.starts or not is_stopping) else 0.0
 
     def record_announcement(self, context: Context, step_weight: float) -> None:
-        """A `step_weight` of 0 withdraws the announcement.
-
-        The weight of a step from one base never rises, since the first block from that base may already be on its way.
-        """
+        """A `step_weight` of 0 withdraws the announcement."""
         clock, step_counts = context.clock, tuple(each.step_count for each in context.state.progress)
         if clock.now >= self.until:
             self.step_started_at, self.step_duration_s, self.starts = clock.now, None, []
-        self.starts = [replace(each, weight=min(each.weight, step_weight)) for each in self.starts]
-        if self.starts and self.starts[-1].step_counts == step_counts:
-            step_weight = self.starts[-1].weight
+        histories = [each.cohorts for each in context.state.progress]
+        self.starts = [each.change_weight(histories, step_weight) for each in self.starts]
         self.step_weight, self.is_explicit = step_weight, True
         self.until = clock.now + clock.staleness_limit_s if step_weight else -math.inf
-        start = StepStart(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight)
+        start = StepStart(clock.to_round_index(clock.mixed_at or 0.0), step_counts, step_weight, step_weight)
         if self.starts[-1:] != [start]:
             self.starts = [*self.starts[: _MAX_START_COUNT - 1], start]
         if not step_weight:
             self.starts = []
 
     def find_bases(self, context: Context, step_weight: float, base_round_index: int | None) -> list[StepBase]:
-        """Return for each stripe the base of a step that is saved now, from the estimate of `base_round_index`.
-
-        Without that, an expired announcement applies too. A wall clock that was set during a restart can have ended it.
-        """
-        if not self.starts or (context.clock.now >= self.until and base_round_index is not None):
+        """Return for each stripe the base of a step that is saved now, from the estimate of `base_round_index`."""
+        if (start := self._find_start(context.clock, base_round_index)) is None:
             return [StepBase(each.step_count, step_weight) for each in context.state.progress]
-        earlier = [
-            each for each in self.starts if base_round_index is not None and each.round_index <= base_round_index
-        ]
-        start = max(earlier, key=lambda each: each.round_index, default=self.starts[0])
-        return [StepBase(each, start.weight, is_untrained(context.state)) for each in start.step_counts]
+        return [StepBase(each, start.min_weight, is_untrained(context.state)) for each in start.step_counts]
+
+    def limit_weight(
+        self, context: Context, step_weight: float, base_round_index: int | None, *, is_connected: bool = True
+    ) -> float:
+        """Return `step_weight`, or less if a block may have given the rest of the mean to other steps."""
+        if (start := self._find_start(context.clock, base_round_index)) is None:
+            return step_weight
+        is_first = is_untrained(context.state)
+        if not is_connected:
+            # It may have missed the first block after its base.
+            return min(step_weight, start.weight if is_first else start.min_weight)
+        for progress, step_count in zip(context.state.progress, start.step_counts, strict=True):
+            if cohort := find_first_cohort(progress.cohorts, step_count):
+                step_weight = min(step_weight, cohort.compute_reserved_weight(start.weight, is_first=is_first))
+        return step_weight
 
     def get_last_base(self, context: Context, stripe_index: int) -> int:
         """Return the newest `StepBase.step_count` that a step which is saved now can have."""
@@ -116,19 +120,18 @@ class Activity:
         self.step_weight, self.step_started_at = step_weight, clock.now
         self.until = clock.now + min(clock.staleness_limit_s, _MIN_ACTIVE_ROUNDS * clock.period_s + 2 * duration_s)
 
+    def _find_start(self, clock: Clock, base_round_index: int | None) -> StepStart | None:
+        """Without `base_round_index`, an expired one applies too. A wall clock that was set can have ended it."""
+        if not self.starts or (clock.now >= self.until and base_round_index is not None):
+            return None
+        earlier = [
+            each for each in self.starts if base_round_index is not None and each.round_index <= base_round_index
+        ]
+        return max(earlier, key=lambda each: each.round_index, default=self.starts[0])
+
 
 def is_untrained(state: ReplicaState) -> bool:
     return (join := state.joins.get(state.join_id)) is None or not join.step_weight
-
-
-def limit_step_weight(state: ReplicaState, bases: Sequence[StepBase], step_weight: float) -> float:
-    """Return `step_weight`, or less if a block has already given the rest of the mean to other steps."""
-    for progress, base in zip(state.progress, bases, strict=True):
-        if cohort := find_first_cohort(progress.cohorts, base.step_count):
-            step_weight = min(
-                step_weight, cohort.compute_reserved_weight(base.announced_weight, is_first=base.is_first)
-            )
-    return step_weight
 
 
 class Announcer:

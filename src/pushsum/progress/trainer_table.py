@@ -30,6 +30,9 @@ _MAX_TRAINER_COUNT = 200_000
 # A block may exceed the mean of a base by this much. Otherwise one heavier step would shorten 20,000 others.
 MAX_EXCESS_FRACTION = 1e-3
 _FIELD_FORMATS = {
+    # The first block of each base from this one on counts `Announcement.next_weight`, which follows.
+    "counted_step_count": "q",
+    "next_weight": "d",
     "peer_id": "Q",
     # That of its saved steps. A copy of a disk offers the steps that it has inherited under a new peer id.
     "author_id": "Q",
@@ -41,8 +44,7 @@ _FIELD_FORMATS = {
     # By how much `step_weight` exceeds what the first block after its base has reserved for it.
     "excess_weight": "d",
     "is_slow": "?",
-    # The rest is its `Announcement`.
-    "next_weight": "d",
+    # The rest is its `Announcement`, except that `announced_weight` includes a rise that has arrived in time.
     "is_explicit": "?",
     "is_first": "?",
     "last_base_step_count": "q",
@@ -51,6 +53,7 @@ _FIELD_FORMATS = {
     "is_first_base": "?",
 }
 _ROW = struct.Struct("<" + "".join(_FIELD_FORMATS.values()))
+_NEXT_STEP = struct.Struct("<qd")
 _ROW_DTYPE = np.dtype([(name, f"<{code}") for name, code in _FIELD_FORMATS.items()])
 # Above every step count. It stands for an absent `max_base_step_count` or base.
 _UNLIMITED = 2**63 - 1
@@ -114,10 +117,16 @@ class TrainerTable:
         author_id, base, excess_weight = peer_id, announcement.base or _NO_BASE, 0.0
         if manifest:
             author_id, self._manifests[peer_id] = int.from_bytes(_get_label_rows(manifest)[:8], "little"), manifest
+        counted_step_count = progress.cohorts[-1].step_count + 1 if progress.cohorts else 0
+        previous_count, previous_weight = _NEXT_STEP.unpack_from(previous) if previous else (_UNLIMITED, 0.0)
         if base is not _NO_BASE and offer.step_weight > base.announced_weight:
-            excess_weight = _compute_excess_weight(offer.step_weight, base, previous, progress)
+            base, excess_weight = _compute_excess_weight(offer.step_weight, base, previous, progress)
+        if announcement.next_weight <= previous_weight:
+            counted_step_count = min(counted_step_count, previous_count)
         silent_at = now + (announcement.renewal_rounds + 1) * self._clock.period_s + timeout_s
         self._rows[peer_id] = _ROW.pack(
+            counted_step_count,
+            announcement.next_weight,
             peer_id,
             author_id,
             now,
@@ -126,7 +135,6 @@ class TrainerTable:
             offer.step_weight,
             excess_weight,
             offer.is_slow,
-            announcement.next_weight,
             announcement.is_explicit,
             announcement.is_first,
             announcement.last_base_step_count,
@@ -213,6 +221,7 @@ class TrainerTable:
         rows, max_remaining_s = np.zeros(len(sent), _ROW_DTYPE), _TRANSFER_ROUNDS * self._clock.period_s + timeout_s
         rows["peer_id"] = rows["author_id"] = sent["peer_id"]
         rows["max_base_step_count"], rows["base_step_count"] = sent["max_base_step_count"], _UNLIMITED
+        rows["counted_step_count"] = _UNLIMITED
         rows["received_at"] = now - sent["age_s"].astype(np.float64)
         rows["silent_at"] = now + np.minimum(sent["remaining_s"].astype(np.float64), max_remaining_s)
         rows["next_weight"], rows["is_first"], rows["is_explicit"] = sent["weight"], sent["is_first"], True
@@ -278,16 +287,20 @@ def _split_lost_weight(rows: Array) -> tuple[float, Array]:
     return (float(rows["next_weight"][is_lost].sum()), rows[~is_lost]) if is_lost.any() else (0.0, rows)
 
 
-def _compute_excess_weight(step_weight: float, base: StepBase, previous: bytes | None, progress: Progress) -> float:
-    """Return the `excess_weight` of a row. A repeated offer keeps that of the `previous` one."""
+def _compute_excess_weight(
+    step_weight: float, base: StepBase, previous: bytes | None, progress: Progress
+) -> tuple[StepBase, float]:
+    """Return the base and the `excess_weight` of a row. A repeated offer keeps those of the `previous` one."""
     if previous is not None:
         row = dict(zip(_FIELD_FORMATS, _ROW.unpack(previous), strict=True))
-        previous_base = StepBase(row["base_step_count"], row["announced_weight"], row["is_first_base"])
-        if (previous_base, row["step_weight"]) == (base, step_weight):
-            return float(row["excess_weight"])
+        is_repeat = (row["base_step_count"], row["step_weight"]) == (base.step_count, step_weight)
+        if is_repeat and row["announced_weight"] >= base.announced_weight:
+            return replace(base, announced_weight=row["announced_weight"]), float(row["excess_weight"])
+        if row["is_explicit"] and row["counted_step_count"] <= base.step_count:
+            base = replace(base, announced_weight=max(base.announced_weight, row["next_weight"]))
     if (cohort := find_first_cohort(progress.cohorts, base.step_count)) is None:
-        return 0.0
-    return max(0.0, step_weight - cohort.compute_reserved_weight(base.announced_weight, is_first=base.is_first))
+        return base, 0.0
+    return base, max(0.0, step_weight - cohort.compute_reserved_weight(base.announced_weight, is_first=base.is_first))
 
 
 def _measure_excess(authors: Array, peak_weight: float) -> float:

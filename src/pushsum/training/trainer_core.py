@@ -152,8 +152,7 @@ class TrainerCore(abc.ABC, Generic[Model]):
     @weight.setter
     def weight(self, weight: float) -> None:
         previous, self._weight = self._weight, self._convert_weight(weight)
-        # A greater weight is announced with the next interval, since a block may already have counted this one.
-        if self._weight < previous:
+        if self._weight != previous:
             self._announce_weight()
 
     @property
