@@ -9,6 +9,7 @@ from pushsum.accounts import recent_authors
 from pushsum.wire.messages.offers import OfferList
 from pushsum.wire.packed_offers import decode_offers
 from tests.protocol.faults import expect_failure, get_value, record_messages, set_owner
+from tests.protocol.scenarios import install_settings
 from tests.protocol.support import FixedWorkload, create_swarm, get_node, list_owners, wait_until
 from tests.training.simulated_peer import Phone
 
@@ -90,6 +91,28 @@ def test_announcements_outlast_a_change_of_owner_or_settings(event):
     swarm.run_rounds(3)
     finish_jobs(swarm, "cd")
     assert get_value(swarm, "a") == pytest.approx(1)
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+@pytest.mark.parametrize("setting_name", ["round_period_s", "staleness_limit_rounds"])
+def test_an_announcement_lasts_while_new_settings_accept_its_base(setting_name, restarts):
+    """W930."""
+    swarm = start_swarm()
+    for name in NAMES:
+        swarm.devices[name].get_estimate()
+    announce_steps(swarm)
+    swarm.run_rounds(1)
+    install_settings(swarm, swarm.devices, **{setting_name: 4 * getattr(swarm.config.settings, setting_name)})
+    swarm.run_rounds(10)
+    for name in NAMES * restarts:
+        swarm.devices[name].stop()
+        swarm.devices[name].start()
+    swarm.run_rounds(swarm.config.settings.staleness_limit_rounds)
+    for name in NAMES:
+        assert swarm.submit_update(name, {"w": np.ones(8)}, as_step=True, step_weight=1.0, has_base=True)
+        announce_steps(swarm, [name], 0.0)
+        swarm.run_rounds(12)
+    assert get_value(swarm, "owner") == pytest.approx(1)
 
 
 def test_a_vanished_trainer_divides_only_steps_from_a_base_that_it_may_share():

@@ -1,5 +1,6 @@
 """A change of the round period keeps both round counters continuous, and equal on all peers."""
 
+import numpy as np
 import pytest
 
 from pushsum.base.saved_clock import SavedClock
@@ -12,6 +13,7 @@ from tests.protocol.scenarios import (
     start_updates,
 )
 from tests.protocol.support import (
+    FixedWorkload,
     assert_converges_to,
     create_swarm,
     submit_update,
@@ -81,6 +83,20 @@ def test_an_update_in_doubt_becomes_final_after_a_change_of_the_period(scale):
     swarm.run_rounds(10 * scale)
     assert_counts_once(swarm, authors)
     assert all(swarm.devices[name].get_receipt("update1").is_final for name in authors)
+
+
+def test_a_pending_step_waits_for_no_rounds_of_a_former_longer_period():
+    """H931."""
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.zeros(8)}))
+    swarm.run_rounds(5)
+    swarm.network.set_offline("c", True)
+    swarm.submit_update("c", {"w": np.ones(8)}, as_step=True)
+    swarm.devices["c"].stop()
+    install_settings(swarm, "ab", round_period_s=swarm.period_s / 50)
+    swarm.network.set_offline("c", False)
+    swarm.devices["c"].start()
+    swarm.run_rounds(30 / 50)
+    assert swarm.devices["c"].get_status().mixed_update_index == 1
 
 
 def test_rounds_that_were_missed_while_mixing_in_a_longer_period_count():

@@ -55,6 +55,10 @@ class Activity:
             self.generation_number, self.starts = saved.generation_number, list(saved.starts)
             self.step_weight, self.is_explicit, self.step_started_at = saved.starts[-1].weight, True, clock.now
             self.until = clock.now + min(saved.expires_at - clock.local_time, clock.staleness_limit_s)
+        if self.starts:
+            # A longer round period or staleness limit accepts a step from the announced base for longer.
+            age_s = max(0, clock.round_index - self.starts[-1].round_index) * clock.period_s
+            self.until = max(self.until, clock.now + clock.staleness_limit_s - age_s)
         if self.generation_number != state.generation_number:
             self.generation_number, self.tables = state.generation_number, {}
             self.starts = [replace(each, step_counts=(0,) * len(state.stripes)) for each in self.starts[-1:]]

@@ -88,7 +88,9 @@ class StepAuthor:
         self._unsent_mass: tuple[bytes, FixedPoint] | None = None
         self._loan: _Loan | None = None
         wait_s = _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
-        self._offer_at = activity.first_offer_times.setdefault(stripe_index, context.clock.now + wait_s)
+        # New settings do not repeat the wait, but a shorter round period shortens it.
+        self._offer_at = min(activity.first_offer_times.get(stripe_index, math.inf), context.clock.now + wait_s)
+        activity.first_offer_times[stripe_index] = self._offer_at
         # The block count and whether the owner was lost, and the local time since which both are unchanged.
         self._stripe_state, self._unchanged_since = (replica.progress.step_block_count, False), 0.0
         # The most members that this run has seen, and the time until which a step with a budget waits for more.
