@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 import pushsum
+from pushsum.training.job import _JobTrainer
 from tests.peer.support import wait_until
 
 UNPACED = pushsum.TrainerSettings(min_update_interval_rounds=0)
@@ -232,6 +233,20 @@ def test_first_rounds_count_as_their_mean_weighted_by_example_count(swarm_factor
             assert [each.accepted_round_count for each in executor.map(run_phone, (1, 2, 3))] == [1] * 3
         wait_until(lambda: (seed.get_estimate().tensors["w"] != 1).all())
         assert seed.get_estimate().tensors["w"] == pytest.approx(1 + 14 / 6, rel=1e-2)
+
+
+def test_a_step_that_is_exposed_during_the_suspend_is_counted(swarm_factory, tmp_path, monkeypatch):
+    # As after a deadline or an interrupt, the job suspends without waiting for its last step.
+    monkeypatch.setattr(_JobTrainer, "_load_published_estimate", lambda _: None)
+    swarm, listen = swarm_factory(), "127.0.0.1:0"
+    with pushsum.Peer(
+        tmp_path / "seed", credentials=swarm.enroll_device(), model=create_model(), listen=listen
+    ) as seed:
+        options = {"credentials": swarm.enroll_device(), "listen": listen, "seeds": [seed.address]}
+        result = pushsum.run_training_job(tmp_path / "phone", create_model(), add_one, max_round_count=1, **options)
+    assert result.is_published
+    assert (result.peer_counters["exposed_steps"], result.peer_counters["steps_published"]) == (1, 1)
+    assert result.peer_counters["bytes_sent"] and result.peer_counters["disk_bytes_written"]
 
 
 @pytest.mark.parametrize("end_reason", ["interrupted", "deadline"])

@@ -8,6 +8,7 @@ import logging
 import math
 import random
 import time
+from collections import Counter
 from collections.abc import Callable, Container
 from pathlib import Path
 from typing import Self, TypeVar
@@ -136,6 +137,11 @@ class PeerDriver:
     @property
     def schema(self) -> TensorSchema:
         return self._core.state.schema
+
+    @property
+    def counters(self) -> Counter[str]:
+        """`Status.counters`. Another thread may read them only after `close`."""
+        return self._core.node.counters | Counter(self._transport.counters) | Counter(self._store.counters)
 
     async def execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
         """Return the result of `operation` for `arguments`, which come from its `convert_arguments`."""

@@ -109,6 +109,11 @@ class Peer(FrontEnd):
         """By update id, the last few receipts when `suspend` or `leave` closed the peer. A trainer reads them."""
         return self._driver.receipts_at_stop
 
+    @property
+    def counters_at_stop(self) -> Mapping[str, int]:
+        """`Status.counters` of the whole run. Read them only after the peer has closed, as a training job does."""
+        return self._driver.counters
+
     def close(self, timeout_s: float = CLOSE_TIMEOUT_S) -> None:
         """Stop the peer with no handover, and release its directory. Calling it again has no effect.
 

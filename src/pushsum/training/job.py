@@ -22,6 +22,7 @@ from pushsum.errors import BudgetError, InvalidInputError, PeerTimeoutError
 from pushsum.metrics.recorder import convert_scalar
 from pushsum.peer.config import check_timeout, check_type
 from pushsum.peer.interface import DEFAULT_SUSPEND_TIMEOUT_S
+from pushsum.peer.peer import Peer
 from pushsum.peer.run_budget import Budget
 from pushsum.peer.system_clock import read_clock
 from pushsum.results import Estimate
@@ -73,7 +74,7 @@ class JobResult(Generic[Model]):
     rejected_round_count: int = 0
     # The trainer's event totals, which show what became of the accepted rounds. docs/training.md lists them.
     counters: Counter[str] = field(default_factory=Counter)
-    # The peer's, such as `bytes_sent` and `exposed_uploads`, from just before its suspend.
+    # The peer's, such as `bytes_sent` and `exposed_uploads`, with those of its suspend.
     peer_counters: Counter[str] = field(default_factory=Counter)
     # Whether its accepted rounds, and those that earlier jobs have left pending, all count on another disk. Otherwise
     # `counters` has those that were dropped, and the next job publishes the rest.
@@ -229,7 +230,9 @@ class _JobTrainer(TrainerCore[Any]):
         self._check_credentials()
         is_suspended, status = self.suspend(self._stop_event.begin_suspend()), self._monitor.status
         self._local_model.load_estimate(self.mixed_estimate.tensors, keep_progress=False)
-        if schedule and status.counters.get("exposed_steps"):
+        # A stopping author waits for no batch, so its suspend exposes a step that `status` does not count yet.
+        peer_counters = Counter(self.peer.counters_at_stop if isinstance(self.peer, Peer) else status.counters)
+        if schedule and peer_counters["exposed_steps"]:
             logger.warning("this job's steps were exposed; small_batch_policy=hold makes every step wait for a batch")
         return JobResult(
             end_reason=end_reason,
@@ -240,7 +243,7 @@ class _JobTrainer(TrainerCore[Any]):
             accepted_round_count=self._outcomes[RoundOutcome.ACCEPTED],
             rejected_round_count=self._outcomes[RoundOutcome.REJECTED],
             counters=self.counters,
-            peer_counters=Counter(status.counters),
+            peer_counters=peer_counters,
             is_published=is_suspended and not self._count_dropped_updates(),
             user_state=self.user_state,
         )
