@@ -190,9 +190,14 @@ def test_a_partition_in_the_middle_of_a_round_counts_no_update_twice():
 def test_a_retried_update_counts_once_whatever_its_author_does_before_the_owner_returns(event, policy, phase):
     swarm, _, authors, end_fault = interrupt_owner(phase, "abcdef", small_batch_policy=policy)
     swarm.run_rounds(10)
-    apply_event(swarm, authors[-1], event)
+    if (event, policy) == ("leave", "hold"):
+        # It ends only after the return.
+        swarm.devices[authors[-1]].hand_over(is_permanent=True)
+    else:
+        apply_event(swarm, authors[-1], event)
     assert_counts_once_before_and_after_return(swarm, authors, end_fault)
     assert sum_counter(swarm, "exposed_uploads") == 0
+    assert (authors[-1] in swarm.devices) == (event not in ("leave", "uninstall"))
 
 
 @for_each_size
