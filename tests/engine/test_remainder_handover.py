@@ -52,6 +52,18 @@ def test_the_shares_go_to_different_neighbors_or_count_as_exposed(names, receive
     assert counters["exposed_uploads"] - exposed_count == 2 - receiver_count
 
 
+def test_with_hold_the_only_other_member_gets_one_share():
+    swarm, update = create_updated_swarm("abc", small_batch_policy="hold", min_aggregation_count=3)
+    for name in "bc":
+        swarm.submit_update(name, {"w": update})
+    wait_for_convergence(swarm)
+    complete_handover(swarm, "c", is_permanent=True)
+    sent = record_messages(swarm)
+    swarm.devices["a"].hand_over(is_permanent=True)
+    swarm.run_rounds(10)
+    assert list_share_receivers(sent) == ["b"]
+
+
 def test_with_hold_a_leaver_waits_for_a_second_neighbor():
     swarm, update = create_updated_swarm("abc", small_batch_policy="hold", min_aggregation_count=3)
     for name in "bc":

@@ -4,8 +4,11 @@ import pytest
 
 from pushsum.base.phases import Throttle
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.handover import OwnershipRequest
 from tests.protocol.faults import (
     assert_stays_within,
+    get_counters,
     get_value,
     is_published,
     record_messages,
@@ -30,6 +33,7 @@ from tests.protocol.support import (
     create_swarm,
     find_non_owner,
     get_node,
+    get_peer_id,
     list_owners,
     restart_peer,
     submit_update,
@@ -444,15 +448,55 @@ def test_hold_exposes_no_update_in_a_failover_or_after_it(min_aggregation_count)
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leaver gives its entries to its successor unmasked")
+def is_on_other_disk(swarm, entry, author):
+    devices = [device for name, device in swarm.devices.items() if name != author]
+    return any(bytes(entry.data) in data for each in devices for data in each.disk.get_contents().values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W100: only a successor can repeat the leaver's retry")
 def test_a_successor_cannot_read_a_retried_update_while_the_owner_is_absent():
     swarm, _, authors, _ = interrupt_owner("block")
     (entry,) = swarm.devices[authors[-1]].state.replica.logs[0].entries
     swarm.run_rounds(FAILOVER_ROUNDS)
     complete_handover(swarm, authors[-1], is_permanent=True)
-    contents = [data for name in authors[:-1] for data in swarm.devices[name].disk.get_contents().values()]
-    is_readable = any(bytes(entry.data) in data for data in contents)
-    assert not is_readable
+    assert not is_on_other_disk(swarm, entry, authors[-1])
+
+
+@for_each_outcome
+def test_with_hold_a_leaver_waits_until_its_retried_update_is_final(phase):
+    swarm, _, authors, end_fault = interrupt_owner(phase, small_batch_policy="hold")
+    swarm.run_rounds(FAILOVER_ROUNDS)
+    name, device = authors[-1], swarm.devices[authors[-1]]
+    (entry,), counters = device.state.replica.logs[0].entries, get_counters(swarm, name)
+    device.hand_over(is_permanent=True)
+    assert not swarm.run_rounds(20, lambda: name not in swarm.devices)
+    assert "small_batch_policy=hold" in device.node.core.describe_handover_blocker()
+    end_fault()
+    wait_until(swarm, lambda: name not in swarm.devices, 16)
+    assert not is_on_other_disk(swarm, entry, name) and counters["exposed_uploads"] == 0
+    swarm.run_rounds(4)
+    assert_counts_once(swarm, authors)
+
+
+def test_a_leaver_waits_for_finality_if_the_absent_owner_is_back():
+    swarm, owner, authors, end_fault = interrupt_owner("upload", fault="offline")
+    swarm.run_rounds(FAILOVER_ROUNDS)
+    name = next(each for each in authors if each not in list_owners(swarm))
+    (entry,), counters = swarm.devices[name].state.replica.logs[0].entries, get_counters(swarm, name)
+
+    def drop_transfer(sender, receiver, message):
+        return None if isinstance(find_body(message), OwnershipRequest) else message
+
+    swarm.network.intercept = drop_transfer
+    end_fault()
+    tracker = get_node(swarm, name).engine._stripes[0].tracker
+    wait_until(swarm, lambda: tracker.route.heartbeat.owner.peer_id == get_peer_id(swarm, owner))
+    swarm.devices[name].hand_over(is_permanent=True)
+    swarm.run_rounds(1)
+    swarm.network.intercept = None
+    wait_until(swarm, lambda: name not in swarm.devices)
+    assert not is_on_other_disk(swarm, entry, name) and counters["exposed_uploads"] == 0
+    assert_counts_once(swarm, authors)
 
 
 def test_a_failed_owner_does_not_delay_a_suspend():

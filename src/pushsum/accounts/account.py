@@ -13,7 +13,7 @@ disjoint from that of every other account. A retry whose first attempt may have 
 All values are immutable, so a caller detects a change by identity.
 """
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
 from typing import Annotated
@@ -267,17 +267,18 @@ class AccountSet:
         return {key: each.head.height for key, each in self.by_id.items() if not keys.isdisjoint(each.tentative)}
 
     def decide_tentative_sums(
-        self, account_id: int, witnessed_round: float = 0
+        self, account_id: int, witnessed_round: float = 0, decided_ids: Iterable[int] = ()
     ) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """Return the keys that the owner of `account_id` must drop, and those that it may make final.
 
-        A doubt about `RESUMED_ACCOUNT_ID` is decided if it ends no later than `witnessed_round`.
+        A doubt about `RESUMED_ACCOUNT_ID` is decided if it ends no later than `witnessed_round`. A prediction can
+        take those about `decided_ids` for decided too.
         """
-        dropped_keys, promoted_keys = [], []
+        dropped_keys, promoted_keys, ignored_ids = [], [], {account_id, *decided_ids}
         for key, tentative in self.by_id[account_id].tentative.items():
             # The owner checks each later addition against its own account, so a slot of that is no obstacle.
             doubts = self.find_unreached(tentative.header.doubts)
-            is_decided = doubts.pop(RESUMED_ACCOUNT_ID, 0) <= witnessed_round and doubts.keys() <= {account_id}
+            is_decided = doubts.pop(RESUMED_ACCOUNT_ID, 0) <= witnessed_round and doubts.keys() <= ignored_ids
             rivals = (each for other_key, each in self.viable_sums.items() if other_key != key)
             if key not in self.counted_keys:
                 dropped_keys.append(key)

@@ -93,6 +93,8 @@ class Handover:
                 return f"its join or its updates are not yet published in stripe {index}"
             if self.goal is Goal.LEAVE and len(stripe.step_author.log.remainder):
                 return f"the unsent rows of its steps are not yet published in stripe {index}"
+            if self.goal is Goal.LEAVE and (blocker := self._find_privacy_blocker(stripe)) is not None:
+                return blocker
             if stripe.replica.unreplicated and not is_alone:
                 return f"no other peer has saved its last block of stripe {index}"
             has_account = stripe.ownership.owned_ids or stripe.ownership.is_transfer_spreading
@@ -101,3 +103,12 @@ class Handover:
             if term is not None and any(each.has_work for each in term.collectors) and self._neighbors.linked:
                 return f"other stopping peers wait for it to publish their updates in stripe {index}"
         return None
+
+    def _find_privacy_blocker(self, stripe: StripeInstance) -> str | None:
+        """A successor gets the entries that are not final unmasked."""
+        if not (self._context.has_masked_batches and any(each.has_update for each in stripe.author.log.entries)):
+            return None
+        blocker = f"its updates are not yet final in stripe {stripe.layout.index}"
+        if self._context.settings.small_batch_policy == "hold":
+            return f"{blocker}, and with small_batch_policy=hold no successor may read them; suspend needs no finality"
+        return blocker if stripe.is_finality_due() else None

@@ -110,7 +110,7 @@ class RemainderHandover:
             avoided_ids, may_share = [each.head.owner_id for each in accounts], True
         else:
             avoided_ids = self._list_share_recipient_ids()
-            may_share = context.settings.small_batch_policy != "hold" or context.state.join_totals.member_count <= 2
+            may_share = context.settings.small_batch_policy != "hold" or not delivery.body.has_update
         preferred = [each for each in available if each.contact.peer_id not in avoided_ids]
         return preferred or (available if may_share else [])
 

@@ -55,6 +55,14 @@ class StripeInstance:
         ranges += [entry.update_indexes for entry in self.step_author.log.entries]
         return min(ranges)[0] if ranges else None
 
+    def is_finality_due(self) -> bool:
+        """Return whether an update of the log is in a tentative sum that only owners that are alive have to decide."""
+        accounts = self.replica.accounts
+        alive_ids = [key for key in accounts.by_id if self.tracker.is_alive(key)]
+        keys = (key for each in alive_ids for key in self.replica.decide_tentative_sums(each, alive_ids)[1])
+        entry_ids = [each.entry_id for each in self.author.log.entries if each.has_update]
+        return any(each.is_in(accounts.viable_sums[key].manifest) for key in keys for each in entry_ids)
+
     def compute_average(self) -> Array:
         """Return the estimate, which is empty for zeros. Until any join counts, that is the joined model."""
         state, index = self._state, self.layout.index

@@ -5,7 +5,7 @@
 | Its rounding remainders | Neighbors have saved them; see `remainder_handover.py`. |
 | Its replica | Two neighbors have reported it, or the only one. One of them is the *successor*. |
 | Blocks that it has fetched since | A neighbor has reported them. |
-| Its entries that are not final | The successor has saved them. |
+| Its entries that are not final | The successor has saved them. With `hold`, none of them has an update. |
 | The fork points of its accounts | The successor has saved them. |
 | Its map of joins | The successor has saved the rows that it lacked, and the departure. |
 

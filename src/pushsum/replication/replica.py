@@ -7,7 +7,7 @@ A new block, a night's backlog and the other side of a partition all arrive this
 
 import logging
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from dataclasses import replace
 from itertools import islice
 from weakref import ref
@@ -144,10 +144,13 @@ class Replica:
             self._rename_account(head, head.account_id)
             self._report_fork(f"account {head.account_id:x} has two blocks of height {head.height}")
 
-    def decide_tentative_sums(self, account_id: int) -> tuple[tuple[int, ...], tuple[int, ...]]:
+    def decide_tentative_sums(
+        self, account_id: int, decided_ids: Iterable[int] = ()
+    ) -> tuple[tuple[int, ...], tuple[int, ...]]:
         """A resumed entry stays in doubt only while some account is not absorbed, which its original may have used."""
         has_one_account = len(self.accounts.by_id) == 1 and not self.is_catching_up
-        return self.accounts.decide_tentative_sums(account_id, math.inf if has_one_account else self.witnessed_round)
+        witnessed_round = math.inf if has_one_account else self.witnessed_round
+        return self.accounts.decide_tentative_sums(account_id, witnessed_round, decided_ids)
 
     def save_own_block(self, block: Block, data: bytes) -> None:
         previous = self.accounts.by_id.get(block.head.account_id)

@@ -239,10 +239,8 @@ class Device:
                 return False
             self._log_event("begin", core.phase)
             self._handover_count += 1
-            if is_permanent:
-                self.history.has_begun_leave = True
-                if self._oracle is not None:
-                    self._oracle.record_leave_start(self.history, core.state.replica.join_id)
+            if is_permanent and self._oracle is not None:
+                self._oracle.record_leave_start(self.history, core.state.replica.join_id)
             if math.isfinite(timeout_s):
                 self._world.scheduler.call_later(timeout_s, cancel, self._handover_count)
             return True

@@ -331,12 +331,7 @@ def _holds_updates(swarm: Swarm) -> bool:
 def _check_held_updates(swarm: Swarm) -> None:
     for device in swarm.list_running() if _holds_updates(swarm) else ():
         is_exposed = (status := device.get_status()) and status.counters.get("exposed_uploads")
-        # A leaver shows the updates that are not final to its successor.
-        require(
-            not is_exposed or device.history.has_begun_leave,
-            "hold",
-            f"{device.history.name} has uploaded an update to a small batch",
-        )
+        require(not is_exposed, "hold", f"{device.history.name} has exposed an update")
 
 
 def _check_recovery_from_faults(swarm: Swarm, faults: FaultSchedule) -> None:

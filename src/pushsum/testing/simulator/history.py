@@ -45,7 +45,6 @@ class History:
     was_interrupted: bool = False
     # False once the disk is destroyed or its peer has left.
     is_live: bool = True
-    has_begun_leave: bool = False
     has_left: bool = False
     # The disk that this one is a copy of.
     source: "History | None" = None
