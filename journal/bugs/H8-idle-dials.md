@@ -12,7 +12,10 @@ connect, for a neighbor to report it, or for the peer's hourly probe.
 Two other parts were not attempted. Join records grow without bound, since the audit needs each of them. Public peers
 send many times the median, since peers behind NAT can reach only them.
 
-[Growth](../growth.md) has the size of the joins after a year, and why they cannot be bounded.
+**The joins cannot be bounded.** A peer that has been silent, or the backup of one that has left, may return after any time with its join, and its weight must then count exactly once.
+Let `n` phones each send their join and vanish before any answer, so that the swarm has an arbitrary subset of those joins. Each of them must get another answer depending on whether it is in that subset, so the swarm's state has at least one bit for each,
+and more for random ids. An uninstalled phone looks the same as such a sleeper. An audit also needs the weight of each, to move it from departed to live on a return.
+Only the constant could shrink. [Growth](../growth.md) has the size after a year.
 
 **Test.** `tests/protocol/test_passive_outboxes.py`. `test_uninstalls.py` has an expected failure for the join records.
 

@@ -41,6 +41,14 @@ An unread one then goes to every former member, which can read it.
 same retried batch. See `test_uploads_that_the_owner_never_read_count_once_during_its_return` in `tests/protocol/test_owner_return.py`.
 A tentative sum for each first attempt would narrow that. It was rejected without a build, since each sleeper that returns with an old upload would then cost every peer a stripe.
 
-**No complete fix exists while batches are masked.** Let the returning owner have the sum `x + z`, and the retry be `x + y`. If the disks of `x` and `y` are both destroyed, those two sums
-are all that remains, and `x + y + z` is no combination of them. Storing `y` alone on a second disk would unmask it. If the author of `x` survives, it could keep `x` after that is final, and
-upload `-x` to rescue `y`. That was not built: it would have to keep every retried entry until the retry is decided, and the difference shows `y` whenever the batch had only those two retries.
+**No complete fix exists while batches are masked.** Let the absent owner have the block `x + z`, and let the retry be `x + y`, with `y` uploaded in vain to that owner's next block.
+
+1. The wait for `y` must return without that owner (Progress), and the others see the same whether its block has `x`, `y`, both or neither.
+2. Now destroy the disks of `x`, `y` and `z`, and let the owner return. Masks have kept each single update from every other disk, so only those two sums remain.
+3. For any `d`, the updates `x + d`, `y - d` and `z - d` leave the same two sums, and have the total `x + y + z - d`. So no rule can serve the total.
+
+The final sum stays, since `z` may have a final receipt. A copy of `y` that surviving disks can restore without its author would give up the masks for every retry.
+The same holds for a retried join, whose model is masked too.
+
+Some runs could be rescued. If the author of `x` survives and had kept it, it could upload `-x`, and if there is no `z`, the difference of the two sums is `y`. Either shows `y` to every peer if it is the only such entry,
+and in a large swarm nearly every block has a `z` and an absent `x`. Neither was built.

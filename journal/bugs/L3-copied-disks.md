@@ -35,6 +35,18 @@ again, since it has only their sum (`tests/protocol/test_label_jumps.py`). And a
 |---|---|---|
 | A fork loses other peers' final updates | [Rescued](../fork-rescue.md) once the restored owner has run after the heal. They are missing until then. They stay lost if that disk is destroyed or has resumed accounts again, or if an entry of another peer is final on both sides. The needed sum is then on no disk. | `test_forks.py`; the expected failures of `test_rollback.py` and `test_pending_updates.py` also forbid the gap before a rescue |
 | A fork drops a final join, and magnifies that author's updates | Fixed. The join is rescued like any entry. If it cannot be, its author keeps its weight in the divisor of the updates, unless it is a migrated or copied directory. | `test_forks.py` |
-| An entry is final on both sides, in unrelated accounts | Open, and not attempted. Subtracting it needs its mass, so each restarted author would keep a copy of all its resumed entries after they are final, for as long as a partition can last. | `test_copied_disks.py` |
+| An entry is final on both sides, in unrelated accounts | Not fixable; see below. | `test_copied_disks.py` |
 | A snapshot publishes the first updates of a longer entry | Not fixable on a bounded disk. Any prefix may be the snapshot's, so the other disk would need each update by itself. | `test_label_jumps.py` |
 | An update is submitted again after a restore | Not fixable without the ids of all updates in the manifests, which at 8 bytes each are 1.4 GB a day. Even then, the copy may be offline when it must return the receipt, and may add the update to an entry with others. | `test_copied_disks.py` |
+
+**Why no rule removes the first and the third form.** A restored snapshot and a crashed disk have the same bits, and behind a partition they get the same messages.
+After a crash, the peer's side must go on, make its pending entry `x` final and in time absorb its account, or else a fleet that never has most of its weight online [grows without bound](H360-short-runs-accumulate-accounts.md) and never has a final update.
+So it does the same after a restore, while the original has done it on the other side. At the heal:
+
+| The sides have | These leave the same sums | So the total needs |
+|---|---|---|
+| `F + A` and `F + B` | `F + D`, `A - D`, `B - D` | `F`, the sum at the fork point |
+| `x + A` and `x + B` | `x + D`, `A - D`, `B - D` | `x`, which masks have kept from every other disk |
+
+Only the restored disk has either, and it can be destroyed or asleep at the heal. Keeping `F` on other disks needs one stripe for each restart of an owner, for as long as a partition can last, since nobody knows which restart was a restore.
+Keeping `x` on its author's disk after it is final would repair that form only once the author runs, and would keep a stripe of private data for each of its runs, again without limit.

@@ -8,7 +8,7 @@
 | An update that was retried past an absent owner is not final until that returns. | The owner may have settled the first upload. Making the retry final would count it twice in that run, and the other peers see the same in both. |
 | With `hold`, its author is not current once the retry has dropped out, until a full batch publishes it. | Its estimate really lacks an update that it had, and sending that alone is what `hold` forbids. |
 | A retried join can drop out, and its model is then missing until its author returns. | It is [L102](L102-return-erases-unread-upload.md) for a join: outside the void sum, the model is only on the stopped disk. Its weight stays in the divisor of the updates on purpose, since they would otherwise be magnified. |
-| A generation whose only disk is lost stays pending. | The status is true: a signed generation exists, and its holder may only be asleep. The peers keep averaging and accept updates. |
+| A generation whose only disk is lost stays pending. | The peers get the same messages if its holder is only asleep. In that run they must go on asking for it, so that it spreads on the return, and `pending_generation` is then true. They cannot switch without the model. Meanwhile they keep averaging and accept updates, and any newer generation ends it. |
 | In pairs, a block is off by about 1e-6 of its entries, and an update counts in part until its author returns. | Each halving needs one more bit to stay exact, and the errors of rounded halves are in shares that anyone may drop. A lost half lowers one author's fraction, and only that author has the rest. This is a trade of bytes, not a proof. |
 
 **Test.** `tests/protocol/test_open_limits.py`, whose tests are expected to fail. `tests/protocol/test_tentative_joins.py` and `tests/protocol/test_stopped_owner.py` check the states after a retry has dropped out.

@@ -10,6 +10,6 @@ unaffected.
 **Fix.** None is possible: the surviving disks are the same, bit for bit, as if the peer had never joined.
 
 **Test.** `test_a_join_whose_every_record_is_destroyed_counts_as_departed` in
-`tests/protocol/test_copied_disk_limits.py` shows it.
+`tests/protocol/test_audits.py` shows it.
 
 **Cost.** None.

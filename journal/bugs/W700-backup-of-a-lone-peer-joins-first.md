@@ -10,7 +10,9 @@
 
 **Rejected.** The sender's map of joins as that sign. The lone peer's own join can arrive before the first report, so peers without a copy diluted the swarm again.
 
-**Still open.** The original's first contact lacks the copy's update, because the two join within about a round of each other, or on two sides of a partition. That is a limit of [L3](L3-copied-disks.md).
+**Still open.** The original's first contact lacks the copy's update, because the two join within about a round of each other, or on two sides of a partition. The original then has the same disk, and gets the same messages, as a peer that was never copied.
+That peer must drop its accounts and send its updates again, or it [dilutes the swarm](W325-join-without-seeds.md) in plain use. It has only their sum, so once the copy's first update is final elsewhere, it can only repeat that one or lose the others.
+This is the form of [L3](L3-copied-disks.md) in which a snapshot publishes the first updates of a longer entry.
 
 **Test.** `test_the_updates_of_a_peer_without_seeds_count_once_if_an_earlier_backup_has_joined_first` in `tests/engine/test_generation_joins.py`.
 
