@@ -2,6 +2,7 @@
 
 import os
 import shutil
+import struct
 from dataclasses import replace
 
 import pytest
@@ -15,6 +16,7 @@ from pushsum.errors import (
     UpdateConflictError,
 )
 from pushsum.identity.authority import SETTINGS_FILE_NAME, sign_settings
+from pushsum.storage import file_identity
 from pushsum.storage.store import STATE_NAME
 from tests.peer.support import TIMEOUT_S, create_model, is_near, wait_for_average, wait_until
 
@@ -154,6 +156,37 @@ def test_a_copy_over_the_same_files_gets_a_new_id(open_peer, tmp_path):
     shutil.copytree(tmp_path / "peer", tmp_path / "backup")
     shutil.copytree(tmp_path / "backup", tmp_path / "peer", dirs_exist_ok=True)
     assert open_peer("peer").get_status().rollback_count == 1
+
+
+class AppleLibc:
+    """Has no `fallocate`, and answers `getattrlist` as its manual says. The file system has counted `write_count`."""
+
+    write_count = 2
+
+    def getattrlist(self, path, request, reply, size, options):
+        assert os.path.exists(path) and struct.unpack("=HH5I", request) == (5, 0, 0x80000, 0, 0, 0, 0)
+        assert size.value == 8 and options.value == 0x20
+        reply.raw = struct.pack("=II", 8, self.write_count)
+        return 0
+
+
+@pytest.mark.parametrize(
+    ("saved_count", "later_count", "changes_metadata", "is_copy"),
+    [(2, 2, True, False), (2, 4, True, True), (0, 0, True, True), (2, 3, False, False), (0, 2, False, False)],
+    ids=["chmod", "overwritten", "no count", "count changes alone", "saved without count"],
+)
+def test_on_apples_systems_the_write_count_tells_a_change_of_metadata_from_a_copy(
+    open_peer, tmp_path, monkeypatch, saved_count, later_count, changes_metadata, is_copy
+):
+    libc = AppleLibc()
+    monkeypatch.setattr(file_identity, "load_libc", lambda: libc)
+    libc.write_count = saved_count
+    open_peer("peer", 1.0).close()
+    (blob_path,) = (tmp_path / "peer").glob("peer.blob.identity-*")
+    changed_at, libc.write_count = blob_path.stat().st_ctime_ns, later_count
+    while changes_metadata and blob_path.stat().st_ctime_ns == changed_at:
+        blob_path.chmod(0o640)
+    assert open_peer("peer").get_status().rollback_count == is_copy
 
 
 @pytest.mark.parametrize("pattern", ["*", STATE_NAME])

@@ -15,8 +15,12 @@ from pushsum.core.writer import RecordWriter
 
 
 def is_copied_directory(writer: RecordWriter) -> bool:
-    saved = writer.state.identity
-    return saved is not None and writer.archive.get_blob_identity(saved.blob_name) != saved.file_identity
+    if (saved := writer.state.identity) is None:
+        return False
+    identity = writer.archive.get_blob_identity(saved.blob_name)
+    if identity is None or saved.file_identity is None:
+        return identity != saved.file_identity
+    return set(identity.split()).isdisjoint(saved.file_identity.split())
 
 
 def renew_identity(writer: RecordWriter, rng: random.Random, *, is_stopped: bool = False) -> None:

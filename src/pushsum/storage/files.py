@@ -64,10 +64,10 @@ class FileSystem(Protocol):
         """Rename atomically, replacing `destination_name`."""
 
     def get_file_identity(self, name: str) -> str:
-        """Return a value that differs for any copy of the file, also one that overwrites it.
+        """Return words, separated by spaces, that all differ for any copy of the file, also one that overwrites it.
 
-        For a synced file that is never changed, it survives a restart, power loss and a rename of the directory. After
-        `File.mark_original`, it also survives a change of the file's metadata.
+        For a synced file that is never changed, they survive a restart, power loss and a rename of the directory. After
+        `File.mark_original`, one of them also survives a change of the file's metadata.
         """
 
     def delete_file(self, name: str) -> None: ...
