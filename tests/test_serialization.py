@@ -30,7 +30,7 @@ MEMBER_NAMES = {
         ExportRequest ExportReply NeighborReport Renewal JoinList OfferList CallRequest CallReply CallPoll CallStatus
         CallRelease CallReleaseReply ChunkRequest ChunkReply MetricsNotice MetricsRequest MetricsReply NoticeList
         NoticeDigest NoticeRequest UpgradeHandover UpgradeHandoverReply ReferralRequest Referrals
-        BudgetNotice BudgetQuery""",
+        BudgetNotice BudgetQuery PeerIdConflict""",
     ShareRecord: """
         ReplicaChanged JoinSaved ReceiptIssued CheckpointSaved SavedContacts SavedClock DirectoryIdentity
         CopyDetected SwarmLeft StepPending StepSettled DownloadStarted PieceSaved DownloadFinished UpgradeChanged

@@ -1,15 +1,19 @@
-# H751: two running snapshots of one directory replace each other's connections (open)
+# H751: two running snapshots of one directory replaced each other's connections (fixed)
 
 **Found by.** `test_two_copies_that_reach_the_same_height_both_keep_their_updates`, which began to fail after an unrelated change.
 
-**Symptom.** Two snapshots keep one peer id while neither sees that id further ahead. Each neighbor keeps only the newer connection, and the other copy dials again at once: four peers made about 98 dials a round in each of 16 simulated runs.
-All estimates are right, but a copy is not current while it has no connection.
+**Symptom.** Two snapshots kept one peer id while neither saw that id further ahead. Each neighbor kept only the newer connection, and the other copy dialed again at once: four peers made about 98 dials a round in each of 16 simulated runs.
+All estimates were right, but a copy was not current while it had no connection.
 
-**Cause.** `Connections.register` takes another incarnation of a peer id for a restart.
+**Cause.** `Connections.register` took another incarnation of a peer id for a restart.
 
-**Why the test passed.** It needed both copies to be current at three successive round ends, which depends on the phase of their dials. With other random seeds it failed in 3 of 20 runs, and in 4 of 20 before the collections changed.
-It now checks all four estimates while both copies run, and convergence with either one.
+**Fix.** A neighbor that sees a replaced incarnation return, while its replacement has answered a ping, has proof that two runs overlap. It sends `PeerIdConflict` to the greater incarnation, which takes a new id like any copy (`overlay/incarnations.py`).
 
-**Not fixed.** A pause between dials would only slow the replacements. One copy must take a new id, for which a neighbor that sees an earlier incarnation return needs a message to tell it.
+| Rejected | Reason |
+|---|---|
+| A pause between dials | It only slows the replacements. |
+| Any return of a replaced incarnation as the sign | The delayed Hello of a stopped run would make its restart give up its accounts. |
 
-**Test.** `test_two_copies_that_run_side_by_side_keep_their_connections`, which is expected to fail.
+**Test.** `test_two_copies_that_run_side_by_side_keep_their_connections` and the two tests after it, in `tests/protocol/test_forks.py`.
+
+**Cost.** One message type, and a ping when a restart replaces an open connection. After a delayed Hello, the running peer is refused by that neighbor for one timeout. Two snapshots without a common neighbor still share their id until they have one.

@@ -1,18 +1,24 @@
 """Restored snapshots with most of the weight confirm each other behind a partition, and fork an account."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
+from pushsum.wire.messages import PeerHello
 from tests.protocol.faults import expect_failure, for_each_mixing, get_value, set_owner
 from tests.protocol.scenarios import assert_settles_at
 from tests.protocol.support import (
     FixedWorkload,
     assert_converges_to,
     create_swarm,
+    get_connection,
+    get_peer_id,
     restart_peer,
     submit_update,
     sum_counter,
+    wait_until,
 )
 from tests.protocol.test_short_runs import start_peers, stop_peers
 
@@ -143,13 +149,54 @@ def test_two_copies_that_reach_the_same_height_both_keep_their_updates(stopped_n
     assert_converges_to(swarm, 4.0)
 
 
-@expect_failure("H751: two running snapshots keep one peer id, and each replaces the other's connections")
 def test_two_copies_that_run_side_by_side_keep_their_connections():
     swarm = heal_two_copies_of_equal_height()
     dial_count = sum_counter(swarm, "dials")
     swarm.run_rounds(10)
     assert sum_counter(swarm, "dials") - dial_count < 10 * len(swarm.devices)
     assert_converges_to(swarm, 4.0)
+
+
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("copy_names", ["y", "yz"])
+@pytest.mark.parametrize("is_owner", [False, True])
+def test_all_but_one_of_the_idle_snapshots_that_run_together_take_a_new_id(is_owner, copy_names, seed):
+    swarm = create_swarm("abcd", stripe_count=1, seed=seed, workload=FixedWorkload({"w": np.ones(8)}))
+    set_owner(swarm, "a" if is_owner else "b")
+    backup, names = swarm.take_backup("a"), "a" + copy_names
+    for name in copy_names:
+        swarm.add_host(name, "bc", is_dial_only=bool(seed % 2), slowdown=1 + 9 * (seed > 1))
+        swarm.restore_backup(backup, name, keeps_identity=True).start()
+    swarm.run_rounds(10)
+    assert len({get_peer_id(swarm, name) for name in names}) == len(names)
+    assert sorted(swarm.devices[name].get_status().rollback_count for name in names) == [0] + [1] * len(copy_names)
+    for name in names:
+        swarm.submit_update(name, {"w": np.full(8, 4.0)})
+    assert_converges_to(swarm, 1.0 + len(names))
+
+
+def test_the_delayed_hello_of_a_stopped_run_does_not_make_its_restart_take_a_new_id():
+    swarm, hellos = create_swarm("ab", stripe_count=1), []
+    peer_id = get_peer_id(swarm, "a")
+
+    def record_hello(sender, receiver, message):
+        hellos.extend([message] if sender == "a" and isinstance(message, PeerHello) and not message.is_probe else [])
+        return message
+
+    def receive_hello(core, now):
+        # No process is behind this connection. The least incarnation would make the running one give way.
+        connection = core.node.overlay.connections.accept(-(2**40) - len(hellos))
+        core.handle_message(connection.connection_id, replace(hellos[0], incarnation=0), now)
+        assert core.node.overlay.connections.get_by_peer_id(peer_id) is connection
+
+    swarm.network.intercept = record_hello
+    restart_peer(swarm, "a")
+    for _ in range(3):
+        wait_until(swarm, lambda: (connection := get_connection(swarm, "b", "a")) and connection.has_answered)
+        swarm.devices["b"].call(receive_hello)
+        swarm.run_rounds(4)
+    assert get_peer_id(swarm, "a") == peer_id
+    assert_converges_to(swarm, 1.0)
 
 
 def test_a_void_entry_of_a_copy_does_not_take_rescued_entries_along():

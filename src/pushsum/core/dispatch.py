@@ -55,6 +55,7 @@ class Dispatcher:
             **dict.fromkeys(get_args(UpgradeMessage), self._handle_upgrade_message),
             messages.Addresses: self._handle_addresses,
             messages.PeerDeparture: self._handle_departure,
+            messages.PeerIdConflict: lambda *_: node.engine.record_id_conflict(),
             messages.DocumentInventory: node.documents.handle_inventory,
             messages.DocumentDelivery: node.documents.handle_delivery,
             messages.PieceInventory: node.models.handle_inventory,

@@ -138,6 +138,7 @@ class Engine:
                 )
             )
         self._context = context
+        self._has_id_conflict = False
         self._has_no_contacts = is_alone
         self._min_label = get_clock_label(wall_time)
         self._has_adopted, self._model_digest = False, state.compute_joined_digest()
@@ -180,7 +181,7 @@ class Engine:
 
     @property
     def needs_new_id(self) -> bool:
-        return self._context.state.is_forked
+        return self._context.state.is_forked or self._has_id_conflict
 
     @property
     def progressed_at(self) -> float:
@@ -373,6 +374,10 @@ class Engine:
 
     def merge_joins(self, joins: dict[JoinId, Join]) -> None:
         self._joins.merge_joins(joins)
+
+    def record_id_conflict(self) -> None:
+        """Note that another process runs with this peer's id."""
+        self._has_id_conflict = True
 
     def mark_revoked_joins(self) -> None:
         self._joins.mark_revoked_joins()

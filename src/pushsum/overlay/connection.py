@@ -66,6 +66,8 @@ class Connection:
     has_generation_conflict: bool = False
     # Request key -> when it was sent.
     requests: dict[Hashable, float] = field(default_factory=dict)
+    # Whether the other end has answered a request or a ping, and so was running after its Hello.
+    has_answered: bool = False
     ping_number: int = 0
     ping_sent_at: float | None = None
     # When a large message last made progress, in either direction.

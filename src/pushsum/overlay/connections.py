@@ -21,10 +21,20 @@ from pushsum.overlay.connection import Connection
 from pushsum.overlay.dials import Dials
 from pushsum.overlay.effects import Dial, Effects, Punch, Relay, Tunnel
 from pushsum.overlay.handshake import Handshake
+from pushsum.overlay.incarnations import Incarnations, Verdict
 from pushsum.overlay.incompatible_peers import IncompatiblePeers
 from pushsum.overlay.requests import Requests
 from pushsum.overlay.timeouts import Timeouts
-from pushsum.wire.messages import Addresses, BudgetNotice, Introduction, Keepalive, KeepaliveReply, Message, Progress
+from pushsum.wire.messages import (
+    Addresses,
+    BudgetNotice,
+    Introduction,
+    Keepalive,
+    KeepaliveReply,
+    Message,
+    PeerIdConflict,
+    Progress,
+)
 from pushsum.wire.versions import IncompatibleProtocolError
 
 __all__ = ["AddressFailed", "Connection", "Connections", "Contact", "RouteRequested"]
@@ -61,6 +71,7 @@ class Connections:
         self.is_seed = is_seed
         self._events: list[ConnectionEvent] = []
         self.incompatible = IncompatiblePeers(clock)
+        self._incarnations = Incarnations()
         self.dials = Dials(clock)
         self.requests = Requests(clock, effects)
         # What this peer has announced about itself.
@@ -308,7 +319,8 @@ class Connections:
             and other.is_outbound != connection.is_outbound
             and other.opened_at > connection.opened_at - self.timeouts.failure_s
         )
-        if is_crossed and connection.is_outbound != (own_peer_id < contact.peer_id):
+        is_duplicate = is_crossed and connection.is_outbound != (own_peer_id < contact.peer_id)
+        if is_duplicate or (other is not None and not self._admit_incarnation(connection, other)):
             self.close(connection)
             return False
         self._by_peer_id[contact.peer_id] = connection
@@ -473,6 +485,15 @@ class Connections:
                 self.ping(connection)
             else:
                 self.close(connection)
+
+    def _admit_incarnation(self, connection: Connection, present: Connection) -> bool:
+        """Return whether `connection` may replace `present`, which has the same peer id."""
+        if connection.contact.incarnation == present.contact.incarnation:
+            return True
+        if (verdict := self._incarnations.decide_replacement(present, connection.contact)) is Verdict.CONFLICT:
+            self.send(connection, PeerIdConflict())
+        self.ping(present if verdict is Verdict.WAIT else connection)
+        return verdict is not Verdict.WAIT
 
     def _may_retry(self, address_or_peer_id: str | int, expected_peer_id: int | None) -> bool:
         """Return `Dials.may_retry`. After a failure, overload lengthens the interval and limits the handshakes."""

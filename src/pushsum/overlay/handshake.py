@@ -27,6 +27,7 @@ _UNRESTRICTED_MESSAGES = (
     | messages.Progress
     | messages.Shuffle
     | messages.PeerDeparture
+    | messages.PeerIdConflict
     | messages.Addresses
     | messages.DialBackRequest
     | messages.Keepalive

@@ -152,6 +152,7 @@ class Requests:
         self._backoff_timeout_s = compute_backoff_s(expired_timeout_s, 1, factor=tuning.TIMEOUT_BACKOFF_FACTOR)
 
     def _record_answer(self, connection: Connection) -> None:
+        connection.has_answered = True
         if connection.remote is not None:
             self._silent_incarnations.pop(connection.remote.peer_id, None)
 

@@ -15,6 +15,7 @@ from pushsum.wire.messages.connection import (
     ModelDescription,
     PeerDeparture,
     PeerHello,
+    PeerIdConflict,
     Ping,
     Progress,
     ReferralRequest,
@@ -89,6 +90,7 @@ Message = (
     | Referrals
     | BudgetNotice
     | BudgetQuery
+    | PeerIdConflict
 )
 MESSAGE_SERIALIZER: Serializer[Message] = Serializer(Message, MAX_HEADER_SIZE_BYTES, unknown_member=UnknownMessage())
 # For a client that has asked for an `ExportReply`, which has a schema.

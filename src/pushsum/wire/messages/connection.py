@@ -135,5 +135,10 @@ class BudgetQuery:
 
 
 @dataclass(frozen=True, slots=True)
+class PeerIdConflict:
+    """Another process has run with the receiver's peer id during this run of the receiver, which takes a new id."""
+
+
+@dataclass(frozen=True, slots=True)
 class UnknownMessage:
     """What a message that a later release has added decodes as. It is ignored."""
