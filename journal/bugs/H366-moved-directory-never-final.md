@@ -9,7 +9,10 @@
 **Fix.** The copy of a cleanly stopped directory remembers the original's accounts, and its entries doubt an account that does not exist yet. Once it is connected to all members at once, all have its state, and
 the original's accounts are unchanged, it takes those over and opens that account (`engine/moves.py`). One member must have the peer id that the copy knew, or old backups of a whole swarm would confirm each other.
 
-**Still open.** The updates count, but are not final, while a member is absent, in a swarm too large for a peer to be connected to all, and after the move of a killed peer.
+At first the copy waited for those connections to arise by chance. With all members running, that happened at 12 members, and at 20 not within 100 rounds. It now links to all members, after 1, 2, 4 and so on rounds of each run,
+and the update becomes final at 20 and 32 members too, public or behind NAT.
+
+**Still open.** The updates count, but are not final, while a member is absent, from 33 members, where the copy does not try to link to all, and after the move of a killed peer.
 An absent member may be running with the original, which must then go on without a quorum. The copy has the same disk and gets the same messages as after a move, so taking over would turn a delay into a fork.
 A killed original may have gone on after the copy and have blocks that nobody has fetched, as `test_updates_that_were_retried_beside_a_clone_of_their_owner_count_once_on_its_return` shows.
 
@@ -20,4 +23,4 @@ A killed original may have gone on after the copy and have blocks that nobody ha
 
 **Test.** `tests/protocol/test_moved_directories.py`. The case of an absent member is expected to fail.
 
-**Cost.** An original that runs on with only peers that no member knows, or a partition in the very round of the takeover, can now fork the account, as a snapshot can. The first is no different from a move for the copy.
+**Cost.** Until the move is decided, the copy opens up to 31 connections at those times, and drops one a round. An original that runs on with only peers that no member knows, or a partition in the very round of the takeover, can now fork the account, as a snapshot can. The first is no different from a move for the copy.

@@ -6,5 +6,17 @@ the error exceeds 1e-3 until one returns or a new generation starts. Absent auth
 
 **Test.** `test_a_tensor_that_shrinks_after_both_disks_are_destroyed_stays_within_the_tolerance` in `tests/engine/test_rounded_blocks.py`.
 
-**Leavers** now [pass their remainders on](W342-remainder-of-a-leaver.md). For disks that stop or are destroyed, no fix is possible at the same bytes: the bits that rounding has removed are on
-no running peer, and no rule knows beforehand how far a tensor will shrink. Exact blocks cost 3 to 6 bits a value, and would still leave the authors' remainders. A lower `agreement_tolerance` buys the margin.
+**Leavers** now [pass their remainders on](W342-remainder-of-a-leaver.md).
+
+**Attempts.** 24 simulated peers saved one update each, some disks were destroyed, among them those with the block's remainder, and one update then shrank the tensor. Each figure is one run.
+
+| Blocks | Bits a value | Error after a 10-fold shrink, 2 disks lost | The same, 12 disks lost | After a 100-fold shrink, 2 disks lost |
+|---|---|---|---|---|
+| Rounded, as now | 7.2 | 5.3e-3 | 5.8e-3 | 5.3e-2 |
+| Exact | 10.5 | 1.0e-3 | 2.3e-3 | 9.2e-3 |
+| Rounded, with a tenth of `agreement_tolerance` | 10.6 | 4.8e-4 | 5.5e-4 | 4.8e-3 |
+
+Exact blocks cost 46% more bytes and still fail, since the authors' remainders were on the destroyed disks too. A finer grid only moves the limit, by a factor of 2 for each bit.
+
+**No rule with rounding removes it.** Two updates that round to the same values leave the same surviving disks. A later update can shrink the tensor until their difference exceeds the tolerance, and no peer knows that beforehand.
+Only unrounded uploads and blocks would, at 32 bits a value or more, against the aim of the fewest bytes. A lower `agreement_tolerance` buys any margin that an application needs.

@@ -4,7 +4,7 @@ import pytest
 
 from tests.protocol.faults import expect_failure, for_each_mixing, set_owner
 from tests.protocol.scenarios import assert_settles_at, stop_with_lost_upload
-from tests.protocol.support import assert_converges_to, create_swarm, restart_peer, submit_update
+from tests.protocol.support import add_peer, assert_converges_to, create_swarm, get_node, restart_peer, submit_update
 
 
 def stop_owner_with_updates(**settings):
@@ -47,6 +47,24 @@ def test_all_updates_become_final_after_the_move_of_an_owner(is_restarted, mixin
     assert swarm.run_rounds(40, lambda: are_updates_final(swarm, "ab"))
     assert_settles_at(swarm, 3.0, 4)
     assert [len(each.by_id) for each in swarm.devices["d"].state.replica.accounts] == [1, 1]
+
+
+@pytest.mark.parametrize("public_count", [3, 20])
+def test_a_moved_directory_links_to_all_members_until_its_update_is_final(public_count):
+    names = [f"p{index}" for index in range(20)]
+    swarm, name = create_swarm(names[:public_count], stripe_count=1), names[7]
+    for each in names[public_count:]:
+        add_peer(swarm, each, is_dial_only=True)
+    swarm.run_rounds(5)
+    swarm.network.set_offline(name, True)
+    submit_update(swarm, name, 20.0)
+    swarm.devices[name].close()
+    swarm.network.set_offline(name, False)
+    swarm.restore_backup(swarm.take_backup(name), name).start()
+    assert swarm.run_rounds(20, lambda: are_updates_final(swarm, [name]))
+    swarm.run_rounds(20)
+    assert len(get_node(swarm, name).engine._neighbors.list_partner_ids()) <= 6
+    assert_settles_at(swarm, 2.0, 20)
 
 
 @expect_failure("H366: a member that is absent may be running with the original")

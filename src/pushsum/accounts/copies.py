@@ -6,7 +6,7 @@ from pushsum.accounts.joins import JoinId, select_members
 from pushsum.accounts.state import PossibleMove, ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, create_zero_mass
 
-# A peer is never connected to all members of a larger swarm, which `engine/moves.py` requires.
+# `engine/moves.py` links to all members at once.
 _MAX_MOVE_MEMBER_COUNT = 32
 
 

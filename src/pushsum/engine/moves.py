@@ -21,6 +21,7 @@ class MoveCheck:
         self._context = context
         self._neighbors = neighbors
         self._stripes = stripes
+        self._link_at = context.clock.now + context.clock.period_s
 
     def advance(self, joins_digest: int) -> None:
         if (move := self._context.state.move) is None:
@@ -32,6 +33,16 @@ class MoveCheck:
                 is_doubted = any(move.account_id in each.slots for each in stripe.author.log.entries)
                 stripe.ownership.take_accounts([*heights, *([move.account_id] if is_doubted else [])])
             self._context.save_record(MoveDecided())
+        elif self._context.clock.is_due(self._link_at):
+            self._link_members()
+
+    def _link_members(self) -> None:
+        """Only partners report their state. The pauses grow, since a member may be absent for good."""
+        context, members = self._context, select_members(self._context.state.joins).items()
+        self._link_at = context.clock.now + max(context.clock.period_s, context.uptime_s)
+        self._neighbors.add_surplus_partners(
+            join.peer_id or key for key, join in members if key != context.state.join_id
+        )
 
     def _has_original_run(self, move: PossibleMove) -> bool:
         replicas = (each.replica for each in self._stripes)

@@ -6,7 +6,7 @@ and no result depends on this view.
 """
 
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, field
 
 from pushsum.accounts.version import Version
@@ -139,6 +139,14 @@ class Neighbors:
         if len(self._partners) > _MAX_PARTNER_COUNT:
             del self._partners[next(iter(self._partners))]
         self._context.clock.schedule(self._context.clock.now)
+
+    def add_surplus_partners(self, peer_ids: Iterable[int]) -> None:
+        """Link to all of `peer_ids`, however many. One surplus partner is dropped in each later round."""
+        clock, contacts = self._context.clock, {each.peer_id: each for each in self._list_contacts()}
+        for peer_id in peer_ids:
+            # A common neighbor can introduce a peer by its id alone.
+            self._partners.setdefault(peer_id, (contacts.get(peer_id, Contact(peer_id, 0, None)), clock.now))
+        clock.schedule(clock.now)
 
     def _sample_linked(self) -> list[Neighbor]:
         """Return `linked`, or a random part of it if many peers have joined through this one."""
