@@ -42,7 +42,8 @@ MEMBER_NAMES = {
         StepsUploaded
         EntriesCounted WitnessWaitChanged AccountRenamed
         JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent ForkPointsKept RivalInstalled
-        ForkPointsInherited StepAnnounced""",
+        ForkPointsInherited StepAnnounced
+        StepGapLeft""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

@@ -1,4 +1,4 @@
-# L160: a restored snapshot with an earlier clock reused its original's labels (fixed for plain updates)
+# L160: a restored snapshot with an earlier clock reused its original's labels (fixed)
 
 **Found by.** The fault search, with a snapshot restore and a wall clock error.
 
@@ -14,9 +14,19 @@ That failed if the original had restarted after the snapshot, since its own jump
 Filling the oldest gaps still lost the copy's offline update, if its clock was behind and the original had since had more than 3 offline runs. No gap is filled any more, and resumed runs
 use labels above every clock, which the first run cannot cover. That fixes plain updates.
 
-**Still open.** Steps leave no gaps, so an offline step of a snapshot whose clock is behind is taken for published. It was not attempted. A gap would cost 24 bytes for each job in every
-stripe's manifest, which is 175 MB a year for 20,000 nightly jobs, and step blocks and merges rely on one range for each author.
+**Steps** left no gaps, so an offline step of such a snapshot was still taken for published. But a run that has caught up has seen the other disk's steps, and has taken a new id. So only a run that saves a step before that
+needs protection, and one unused label suffices. Every disk that has the step skips that label too, whereas the jump of any other disk covers both. A disk that finds the label in a branch therefore knows that its step is not there,
+and sends it under an author id that it derives from the label, as would each of its copies.
+
+| Rejected | Reason |
+|---|---|
+| A gap for every run | 24 bytes for each job in every stripe's manifest are 175 MB a year for 20,000 nightly jobs. |
+| Send every step again that this disk has not uploaded | A later snapshot may have published it, and it would count twice. |
+| Offline steps above every clock, like plain updates | Each later run of that phone would need a gap too. |
+
+Two disks that both run connected, on two sides of a partition, can still issue overlapping labels, which is a fork ([L3](L3-copied-disks.md)).
 
 **Test.** `tests/protocol/test_label_jumps.py`.
 
-**Cost.** 24 bytes in each stripe's manifest for each later run that saves a plain update, until the next generation.
+**Cost.** 24 bytes in each stripe's manifest for each later run that saves a plain update, or a step before it has caught up, until the next generation.
+A job trains only from a current estimate, and so adds nothing. Steps from before and after such a gap take two uploads.

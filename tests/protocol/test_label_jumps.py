@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.violations import PromiseViolationError
-from tests.protocol.faults import expect_failure, get_counters, get_value
+from tests.protocol.faults import expect_failure, for_each_mixing, get_counters, get_value, set_owner
 from tests.protocol.support import (
     FixedWorkload,
     assert_converges_to,
@@ -13,6 +13,7 @@ from tests.protocol.support import (
     get_peer_id,
     restart_peer,
     submit_update,
+    wait_until,
 )
 
 HOUR_S = 3600.0
@@ -147,19 +148,63 @@ def test_a_snapshot_that_publishes_the_first_updates_of_an_entry_does_not_make_t
     assert_converges_to(swarm, 5.0)
 
 
-@pytest.mark.parametrize(
-    "wall_error_s", [2 * HOUR_S, pytest.param(0.0, marks=expect_failure("L160: the labels of steps have no gaps"))]
-)
-def test_an_offline_step_counts_after_an_unnoticed_restore(wall_error_s):
-    swarm = create_swarm("abc", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}), min_cohort_count=1)
-    name, step = find_non_owner(swarm), {"w": np.ones(8)}
-    backup = swarm.take_backup(name)
-    restart_peer(swarm, name, wall_error_s=HOUR_S)
-    swarm.submit_update(name, step, as_step=True)
+def restore_with_offline_steps(wall_error_s, step_count=1, *, is_original_current=True, **settings):
+    """Return a swarm in which "c" is an offline snapshot with steps of 1. Its original has published one."""
+    workload, step = FixedWorkload({"w": np.ones(8)}), {"w": np.ones(8)}
+    swarm = create_swarm("abc", workload=workload, min_cohort_count=1, **settings)
+    set_owner(swarm, "a")
+    backup = swarm.take_backup("c")
+    restart_peer(swarm, "c", wall_error_s=HOUR_S)
+    swarm.run_rounds(3 * is_original_current)
+    swarm.submit_update("c", step, as_step=True)
     swarm.run_rounds(10)
-    swarm.network.set_offline(name, True)
-    swarm.restore_backup(backup, name, keeps_identity=True).start(wall_error_s=wall_error_s)
-    swarm.submit_update(name, step, as_step=True)
-    swarm.network.set_offline(name, False)
+    swarm.network.set_offline("c", True)
+    swarm.restore_backup(backup, "c", keeps_identity=True).start(wall_error_s=wall_error_s)
+    for _ in range(step_count):
+        swarm.submit_update("c", step, as_step=True)
+    return swarm
+
+
+@for_each_mixing
+@pytest.mark.parametrize("restarts_offline", [False, True])
+@pytest.mark.parametrize("is_original_current", [False, True])
+@pytest.mark.parametrize("step_count", [1, 2])
+@pytest.mark.parametrize("wall_error_s", [2 * HOUR_S, 0.0])
+def test_an_offline_step_counts_after_an_unnoticed_restore(
+    wall_error_s, step_count, is_original_current, restarts_offline, mixing
+):
+    swarm = restore_with_offline_steps(wall_error_s, step_count, is_original_current=is_original_current, mixing=mixing)
+    if restarts_offline:
+        restart_peer(swarm, "c")
+    swarm.network.set_offline("c", False)
     swarm.run_rounds(15)
-    assert get_value(swarm, name) == pytest.approx(3.0, abs=0.01)
+    assert swarm.devices["c"].get_estimate().tensors["w"] == pytest.approx(2.0 + step_count, abs=0.01)
+
+
+@pytest.mark.parametrize("wall_error_s", [2 * HOUR_S, 0.0])
+def test_an_offline_step_counts_once_although_a_later_snapshot_has_published_it_and_another(wall_error_s):
+    swarm = restore_with_offline_steps(wall_error_s)
+    swarm.add_host("z", "ab")
+    swarm.restore_backup(swarm.take_backup("c"), "z", keeps_identity=True).start(wall_error_s=3 * HOUR_S)
+    swarm.run_rounds(5)
+    swarm.submit_update("z", {"w": np.ones(8)}, as_step=True)
+    swarm.run_rounds(5)
+    swarm.devices["z"].stop()
+    swarm.network.set_offline("c", False)
+    swarm.run_rounds(15)
+    assert swarm.devices["c"].get_estimate().tensors["w"] == pytest.approx(4.0, abs=0.01)
+
+
+@pytest.mark.parametrize(("is_current", "row_count"), [(True, 1), (False, 3)])
+def test_only_a_run_that_saves_a_step_before_it_has_caught_up_adds_a_row_to_the_manifest(is_current, row_count):
+    swarm = create_swarm("abc", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}), min_cohort_count=1)
+    name = find_non_owner(swarm)
+    for _ in range(3):
+        restart_peer(swarm, name)
+        wait_until(swarm, lambda: not is_current or swarm.devices[name].get_status().is_current)
+        for _ in range(2):
+            swarm.submit_update(name, {"w": np.ones(8)}, as_step=True)
+        swarm.run_rounds(5)
+    manifest = swarm.devices["a"].state.replica.progress[0].manifest
+    assert len(manifest.list_ranges(swarm.devices[name].state.replica.peer_id)) == row_count
+    assert get_value(swarm, name) == pytest.approx(7.0, abs=0.01)

@@ -33,7 +33,7 @@ def replace_peer_id(
             doubted, sealed_label=first_label, next_label=next_label, gap_start=None, copied_id=copied_id
         )
         state.logs[index] = state.logs[index].clear_copy_doubts(state.accounts[index].final_header.manifest)
-        state.step_logs[index] = replace(state.step_logs[index].drop_remainder(), issued_label=0)
+        state.step_logs[index] = replace(state.step_logs[index].drop_remainder(), issued_label=0, gap_stop=0)
 
 
 def _describe_move(state: ReplicaState, account_id: int) -> PossibleMove | None:

@@ -13,6 +13,7 @@ from pushsum.accounts.cohorts import AnnouncedStep
 from pushsum.accounts.copies import replace_peer_id
 from pushsum.accounts.forks import ForkPoint, copy_fork_point, list_fork_points, select_rivals
 from pushsum.accounts.joins import Join, decode_joins
+from pushsum.accounts.labels import leave_step_gap, relabel_covered_steps
 from pushsum.accounts.origins import BranchOrigin, are_compatible
 from pushsum.accounts.state import ReplicaState, WitnessWait
 from pushsum.accounts.step_log import SparseUpload, StepEntry
@@ -295,6 +296,13 @@ class StepAnnounced:
     step: AnnouncedStep | None
 
 
+@dataclass(frozen=True, slots=True)
+class StepGapLeft:
+    """This run saves a step, with a stop of at least `min_label`, before it has caught up. See `labels.py`."""
+
+    min_label: int
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -329,6 +337,7 @@ ReplicaRecord = (
     | RivalInstalled
     | ForkPointsInherited
     | StepAnnounced
+    | StepGapLeft
 )
 
 
@@ -398,6 +407,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             )
         case StepAnnounced(step):
             state.announced_step = step
+        case StepGapLeft(min_label):
+            leave_step_gap(state, min_label)
         case MoveDecided():
             state.move = None
         case GenerationStarted(number, schema, model):
@@ -488,7 +499,9 @@ def _set_progress(
     is_own: bool = False,
 ) -> None:
     """Replace the stripe's progress, whose branch `chain_id` is new."""
-    header, log = progress.branches[chain_id].header, state.step_logs[index]
+    header = progress.branches[chain_id].header
+    relabel_covered_steps(state, index, header.manifest)
+    log = state.step_logs[index]
     if not _continues_model(state, index, progress):
         log = log.record_origin_change()
     state.progress[index] = progress

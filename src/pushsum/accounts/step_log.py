@@ -2,7 +2,8 @@
 
 A saved step never changes. It can become stale only until its first upload in any stripe, so a stale step is in no sum.
 An upload starts at the stop that the replica has, so a dropped step leaves no gap, and an author's labels in a branch
-are one range. Only a step that is lent to a batch of slow trainers can be published after later ones.
+are one range, apart from the gaps of `labels.py`.
+Only a step that is lent to a batch of slow trainers can be published after later ones.
 In pairs, a block can have only a part of an entry. The entry then stays, and its rest precedes all later steps.
 """
 
@@ -64,6 +65,8 @@ class StepEntry:
     last_base_step_count: int = 0
     # Whether the step is 0 in every stripe.
     is_zero: bool = False
+    # `StepLog.gap_stop` when it was saved.
+    gap_stop: Label = 0
 
     def count_halvings(self, max_weight_units: int | None) -> int:
         """Return how often an upload must halve the weight and the mass. A power of two keeps the mass on a grid."""
@@ -139,11 +142,13 @@ class StepLog:
     remainder_step_count: int = 0
     # The number of steps that were saved since a sparse block last had one.
     steps_since_sparse_block: int = 0
+    # The label just below this one is unused, and no upload of a later step starts before it. 0 stands for no gap.
+    gap_stop: int = 0
 
     def add_entry(self, entry: StepEntry) -> "StepLog":
         return replace(
             self,
-            entries=(*self.entries, replace(entry, start=self.issued_label)),
+            entries=(*self.entries, replace(entry, start=self.issued_label, gap_stop=self.gap_stop)),
             issued_label=entry.stop,
             last_step_block_count=entry.base_block_count,
             steps_since_sparse_block=self.steps_since_sparse_block + 1,
@@ -164,11 +169,11 @@ class StepLog:
         if not (entries := list(takewhile(lambda entry: not entry.has_published_prefix(manifest), candidates))):
             return None
         first, author_id = entries[0], entries[0].author_id
-        entries = [entry for entry in entries if entry.author_id == author_id]
+        entries = [entry for entry in entries if (entry.author_id, entry.gap_stop) == (author_id, first.gap_stop)]
         if rests := first.list_rests(manifest):
             return [entry for entry in entries if entry.stop <= rests[0].stop], rests[0]
         lent_stops = [entry.stop for entry in self.entries[:lent_count] if entry.author_id == author_id]
-        if (start := max([manifest.get_stop(author_id), *lent_stops])) >= first.stop:
+        if (start := max([manifest.get_stop(author_id), first.gap_stop, *lent_stops])) >= first.stop:
             return [first], Part(author_id, first.start, first.stop)
         return entries, Part(author_id, start, entries[-1].stop)
 

@@ -1,5 +1,6 @@
 """This peer's training steps, across all stripes."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -7,7 +8,7 @@ import numpy as np
 
 from pushsum.accounts.author_log import EntryId
 from pushsum.accounts.joins import MAX_JOIN_VERSION
-from pushsum.accounts.records import StepAnnounced, StepsUploaded
+from pushsum.accounts.records import StepAnnounced, StepGapLeft, StepsUploaded
 from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.accounts.step_remainder import can_move_remainder, is_remainder_overdue
 from pushsum.base.arrays import Array, Float64Array
@@ -56,6 +57,13 @@ class Steps:
     @property
     def _is_full(self) -> bool:
         return any(len(log.entries) >= MAX_PENDING_STEP_COUNT for log in self._context.state.step_logs)
+
+    @property
+    def _has_caught_up(self) -> bool:
+        """Whether this process has had the swarm's steps. An earlier engine of it shows only in the clock."""
+        clock, run_time_s = self._context.clock, self._context.connections.run_time_s
+        has_mixed = clock.mixed_at is not None and clock.mixed_at > clock.local_time - run_time_s
+        return has_mixed or all(each.replica.synced_at not in (None, -math.inf) for each in self._stripes)
 
     def find_remainder_weight(self) -> float | None:
         """Return the weight for a step of zeros, if one must be saved now so that the remainder is published."""
@@ -152,6 +160,8 @@ class Steps:
         rms = compute_rms(delta, bounds) * step_weight
         peaks = Segments(bounds).compute_peaks(delta).astype(np.float64) * step_weight
         upload_rms = tuple(rms.tolist()) if compress and fits_levels(state, rms) else ()
+        if not self._has_caught_up and state.step_logs[0].issued_label < self._min_label:
+            context.save_record(StepGapLeft(self._min_label))
         for stripe, base, has_remainder in zip(self._stripes, bases, has_remainders, strict=True):
             # With the base of the remainder's steps, the divisor is at least the cohort of their block.
             step_count = stripe.step_author.log.remainder_step_count if has_remainder else base.step_count
