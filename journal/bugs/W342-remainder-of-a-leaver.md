@@ -17,11 +17,14 @@ The leaver draws such a pair, and two neighbors add one share each to their own 
 | Give it to the successor | That shows which values the leaver has changed. |
 | Give each share a label | An entry that two disks may send is in doubt for good, and leaves a stripe on every disk. |
 
-**Still open.** A share has no label, so it counts twice if the receiver has saved it and the leaver never gets the confirmation. That error is at most the remainder of one absent author, and matters only
-if the tensor then shrinks. Subtracting before the send would lose a share whenever its receiver has just vanished, which is more common. An exact handover needs saved state on both ends, and
-still has to guess once the receiver is gone. What is below 2^-9 of the step stays on the leaver's disk.
+**A lost confirmation** made a share count twice, after a kill or a timeout of the leaver. Both ends now save it (`engine/share_sender.py`): the leaver keeps the share with its receiver until it has an answer, also across
+restarts and after a cancelled `leave`, and the receiver remembers the ids of its last 256 shares.
+
+**Still open, and no fix is possible.** The receiver saves the share, and stops before any confirmation arrives. The leaver gets the same messages if it had stopped before saving, and `leave` cannot wait for one particular peer.
+So it gives the share to another, and it counts twice if the first receiver returns. The other guess would lose it in the more common run. The error is at most the remainder of one absent author, and matters only if the tensor then shrinks.
+What is below 2^-9 of the step stays on the leaver's disk.
 
 **Test.** `tests/engine/test_remainder_handover.py`, in which an update is 100 times the model. `tests/protocol/test_privacy.py` checks that no receiver attributes planted words.
-`tests/protocol/test_open_limits.py` has the open case.
+`tests/protocol/test_open_limits.py` loses confirmations, and has the open case.
 
-**Cost.** One kind of call and one of record. A leaver that has rounded anything sends two shares of 8 bits a value, for which a budget keeps 2.1 more bytes a parameter in reserve. One with a single neighbor gives it both, and counts that in `exposed_uploads`; with `hold` it waits.
+**Cost.** One kind of call and three of record. A leaver writes each share twice. A leaver that has rounded anything sends two shares of 8 bits a value, for which a budget keeps 2.1 more bytes a parameter in reserve. One with a single neighbor gives it both, and counts that in `exposed_uploads`; with `hold` it waits.

@@ -6,9 +6,10 @@ import pytest
 from pushsum.testing.simulator.swarm_checks import measure_worst_errors, wait_for_convergence
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages import PieceCall
+from pushsum.wire.messages.calls import CallReply
 from pushsum.wire.messages.handover import RemainderShare
 from tests.protocol.faults import drop_messages, expect_failure, get_value, set_owner, wait_for_phase
-from tests.protocol.support import FixedWorkload, add_peer, create_swarm, submit_update, wait_until
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, submit_update, wait_until
 
 
 @expect_failure("L347: the update is on no other disk")
@@ -88,18 +89,41 @@ def test_in_pairs_updates_that_cancel_each_other_leave_no_error():
         assert measure_error_after_cancelling(1e6, delay_rounds=delay_rounds, mixing="pairs") < 1e-3
 
 
-@expect_failure("W342: a share of a remainder has no label")
-def test_a_share_of_a_remainder_counts_once_although_its_leaver_is_killed_before_the_confirmation():
-    def kill_and_repeat_leave(swarm):
-        def kill_leaver(sender, receiver, message):
-            if isinstance(find_body(message), RemainderShare):
-                swarm.scheduler.call_later(0.04, swarm.devices["a"].stop)
-                swarm.network.intercept = None
-            return message
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "kill",
+        "kill both",
+        "cancel",
+        "kill and leave again",
+        pytest.param("lose receiver", marks=expect_failure("W342: the receiver may have saved the share or not")),
+    ],
+)
+def test_a_share_of_a_remainder_counts_once_although_its_confirmation_is_lost(fault):
+    def interrupt_leave(swarm):
+        leaver, receivers = swarm.devices["a"], []
 
-        swarm.network.intercept = kill_leaver
-        swarm.devices["a"].hand_over(is_permanent=True)
-        wait_until(swarm, lambda: swarm.devices["a"].node is None)
-        swarm.devices["a"].start()
+        def drop_confirmation(sender, receiver, message):
+            receivers.extend([swarm.devices[receiver]] if isinstance(find_body(message), RemainderShare) else [])
+            return None if receivers and receiver == "a" and isinstance(message, CallReply) else message
 
-    assert measure_error_after_cancelling(400, kill_and_repeat_leave) < 1e-3
+        swarm.network.intercept = drop_confirmation
+        leaver.hand_over(is_permanent=True)
+        wait_until(swarm, lambda: receivers)
+        swarm.run_rounds(0.02)
+        if fault == "cancel":
+            leaver.cancel_handover()
+        elif fault == "lose receiver":
+            receivers[0].stop()
+        else:
+            for device in [leaver, *receivers * (fault == "kill both")]:
+                restart_peer(swarm, device.name)
+        swarm.network.intercept = None
+        if fault == "kill and leave again":
+            leaver.hand_over(is_permanent=True)
+        swarm.run_rounds(5)
+        assert not leaver.state.replica.open_shares
+        if fault == "lose receiver":
+            receivers[0].start()
+
+    assert measure_error_after_cancelling(400, interrupt_leave) < 1e-3

@@ -20,6 +20,7 @@ def replace_peer_id(
     state.peer_id, state.is_forked, state.is_join_shared = peer_id, False, True
     # The owners have it under `old_id`, and would count it twice.
     state.announced_step = None
+    state.open_shares = {} if drops_remainder else state.open_shares
     if not state.has_joined:
         state.join_id = JoinId(peer_id)
     for index, log in enumerate(state.logs):

@@ -15,6 +15,7 @@ from pushsum.accounts.forks import ForkPoint, copy_fork_point, list_fork_points,
 from pushsum.accounts.joins import Join, decode_joins
 from pushsum.accounts.labels import leave_step_gap, relabel_covered_steps
 from pushsum.accounts.origins import BranchOrigin, are_compatible
+from pushsum.accounts.remainder_shares import MAX_RECEIVED_SHARE_COUNT, OpenShare
 from pushsum.accounts.state import ReplicaState, WitnessWait
 from pushsum.accounts.step_log import SparseUpload, StepEntry
 from pushsum.accounts.sums import (
@@ -303,6 +304,19 @@ class StepGapLeft:
     min_label: int
 
 
+@dataclass(frozen=True, slots=True)
+class ShareOpened:
+    share: OpenShare
+
+
+@dataclass(frozen=True, slots=True)
+class ShareClosed:
+    """Forgets the open share `share_id`, or remembers that id if this peer `is_receiver`."""
+
+    share_id: int
+    is_receiver: bool
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -338,6 +352,8 @@ ReplicaRecord = (
     | ForkPointsInherited
     | StepAnnounced
     | StepGapLeft
+    | ShareOpened
+    | ShareClosed
 )
 
 
@@ -378,6 +394,12 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             log, share = state.logs[index], decode_mass(data, state.stripes[index].bounds)
             log = log.replace_unsealed_mass(add_masses(log.unsealed_mass, factor * share))
             state.logs[index] = replace(log, has_had_update=log.has_had_update or has_update)
+        case ShareOpened(share):
+            state.open_shares[share.share_id] = share
+        case ShareClosed(share_id, is_receiver=True):
+            state.received_share_ids = (*state.received_share_ids, share_id)[-MAX_RECEIVED_SHARE_COUNT:]
+        case ShareClosed(share_id):
+            del state.open_shares[share_id]
         case BlockReplicated(index, account_id):
             state.logs[index] = state.logs[index].mark_replicated({account_id})
         case AccountInstalled(index, header, masses):

@@ -18,6 +18,7 @@ from pushsum.accounts.cohorts import AnnouncedStep
 from pushsum.accounts.forks import ForkPoint
 from pushsum.accounts.joins import Join, JoinId, JoinMap, JoinTotals
 from pushsum.accounts.layout import split_model
+from pushsum.accounts.remainder_shares import OpenShare
 from pushsum.accounts.step_log import StepLog
 from pushsum.accounts.sums import Heights, Sum, add_masses, create_zero_mass
 from pushsum.base.arrays import Array, Float64Array
@@ -82,6 +83,9 @@ class ReplicaState:
     # By stripe index, the fork points of the last leaver that had any.
     inherited_points: dict[int, tuple[ForkPoint, ...]] = field(default_factory=dict)
     announced_step: AnnouncedStep | None = None
+    # By share id, and the ids of the last shares that this peer has added to its remainder.
+    open_shares: dict[int, OpenShare] = field(default_factory=dict)
+    received_share_ids: tuple[int, ...] = ()
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:
@@ -103,7 +107,7 @@ class ReplicaState:
         """Drop all mass, and keep only the joins."""
         self.generation_number, self.schema, self.base, self.move = number, schema, base, None
         self.stripes, self.fork_points, self.rivals, self.inherited_points = split_model(schema), {}, {}, {}
-        count = len(self.stripes)
+        count, self.open_shares = len(self.stripes), {}
         self.accounts, self.logs = [AccountSet()] * count, [AuthorLog()] * count
         self.progress, self.step_logs = [Progress({})] * count, [StepLog()] * count
 

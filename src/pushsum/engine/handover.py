@@ -6,7 +6,7 @@ with `succession.py`.
 
 import enum
 
-from pushsum.engine.remainder_handover import accept_remainder_share
+from pushsum.engine.share_sender import ShareSender, accept_remainder_share
 from pushsum.engine.stripe import StripeInstance
 from pushsum.engine.succession import Succession, accept_succession
 from pushsum.roster.context import Context
@@ -31,6 +31,7 @@ class Handover:
         self._neighbors = neighbors
         self._joins = joins
         self._stripes = stripes
+        self._sender = ShareSender(context, neighbors)
         self.goal = Goal.RUN
         # Only while the goal is LEAVE.
         self._succession: Succession | None = None
@@ -42,7 +43,7 @@ class Handover:
             self._succession.cancel()
         self.goal, self._succession = goal, None
         if goal is Goal.LEAVE:
-            self._succession = Succession(self._context, self._neighbors, self._joins, self._stripes)
+            self._succession = Succession(self._context, self._neighbors, self._joins, self._stripes, self._sender)
 
     def handle_ownership_request(self, request: Request[CallBody], stripe_index: int) -> None:
         context = self._context
@@ -55,7 +56,9 @@ class Handover:
         request.send_reply(Confirmation())
 
     def handle_leaver_request(self, request: Request[CallBody], body: SuccessorRequest | RemainderShare) -> None:
-        if self.goal is not Goal.RUN or not self._context.state.has_joined:
+        if isinstance(body, RemainderShare) and body.share_id in self._context.state.received_share_ids:
+            request.send_reply(Confirmation())
+        elif self.goal is not Goal.RUN or not self._context.state.has_joined:
             request.refuse()
         elif isinstance(body, RemainderShare):
             accept_remainder_share(self._context, request, body)
@@ -69,6 +72,7 @@ class Handover:
             for index, until in self._expected_until.items()
             if not (self._stripes[index].ownership.owned_ids or clock.is_due(until))
         }
+        self._sender.advance()
         own_join = state.joins.get(state.join_id)
         if self._succession is None:
             if own_join is not None and own_join.has_left:

@@ -2,28 +2,28 @@
 
 A copy of a block's remainder has a label, and goes to any neighbor. The remainder of the leaver's own updates would
 show which values those have changed. It is split into two shares, each of which alone is uniform noise, and two
-neighbors add one each to their own remainders. A share has no label: the leaver subtracts it once it is confirmed, so
-one whose confirmation is lost counts twice. That error is no greater than the remainder of an absent author.
+neighbors add one each to their own remainders. `share_sender.py` delivers them.
 """
 
 import math
 import random
+from collections.abc import Container
 from dataclasses import dataclass
 
 import numpy as np
 
 from pushsum.accounts.grid import find_fine_segments
-from pushsum.accounts.records import RemainderAdded
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import compact_mass, encode_mass
 from pushsum.base.arrays import Bounds, Float64Array
+from pushsum.base.contacts import Contact
 from pushsum.codec.fixed_point import Segments
 from pushsum.codec.random_bits import draw_secret_bytes
-from pushsum.errors import ProtocolError
+from pushsum.engine.share_sender import ShareSender
 from pushsum.roster.context import Context
-from pushsum.roster.neighbors import Neighbor, Neighbors
-from pushsum.rpc.calls import Call, Request
-from pushsum.wire.messages.handover import Confirmation, RemainderCopy, RemainderShare
+from pushsum.roster.neighbors import Neighbors
+from pushsum.rpc.calls import Call
+from pushsum.wire.messages.handover import RemainderCopy
 from pushsum.wire.messages.shares import CallBody
 
 # The bits of each value of a share. What stays on the leaver's disk is 2 ** -9 of its rounding step.
@@ -32,111 +32,109 @@ _MIN_EXPONENT = -1000
 
 
 @dataclass(slots=True)
-class _Delivery:
-    body: RemainderCopy | RemainderShare
-    payloads: list[bytes]
+class _Copy:
+    body: RemainderCopy
+    data: bytes
     call: Call[CallBody] | None = None
     retry_at: float = -math.inf
-    is_confirmed: bool = False
+
+
+@dataclass(slots=True)
+class _Share:
+    # Empty once it is confirmed.
+    payloads: list[bytes]
+    has_update: bool
+    # Of its present attempt, if there is one.
+    share_id: int | None = None
+    receiver_id: int | None = None
+    retry_at: float = -math.inf
 
 
 class RemainderHandover:
     """The state of one call to `leave`."""
 
-    def __init__(self, context: Context, neighbors: Neighbors) -> None:
+    def __init__(self, context: Context, neighbors: Neighbors, sender: ShareSender) -> None:
         self._context = context
         self._neighbors = neighbors
+        self._sender = sender
         # By block id.
-        self._copies: dict[int, _Delivery] = {}
-        self._shares: list[_Delivery] = []
+        self._copies: dict[int, _Copy] = {}
+        self._shares: list[_Share] = []
         # Each stripe's `sealed_label` when `_shares` were drawn. A later entry leaves another remainder.
         self._sealed_labels: list[int] | None = None
 
     @property
     def is_waiting(self) -> bool:
-        return not all(each.is_confirmed for each in self._list_deliveries())
+        has_copy = any(each.call is None or each.call.reply is None for each in self._copies.values())
+        return has_copy or self._has_open_share
+
+    @property
+    def _has_open_share(self) -> bool:
+        """An earlier call to `leave` can have left one."""
+        return bool(self._context.state.open_shares) or any(each.payloads for each in self._shares)
 
     def cancel(self) -> None:
-        for call in filter(None, (each.call for each in self._list_deliveries())):
+        for call in filter(None, (each.call for each in self._copies.values())):
             call.cancel()
 
     def advance(self, *, is_ready: bool) -> None:
         """Deliveries start only if `is_ready`, which is when the peer's updates are published."""
-        for delivery in self._list_deliveries():
-            self._finish_delivery(delivery)
+        self._finish_deliveries()
         if not is_ready:
             return
         self._add_deliveries()
-        context = self._context
-        for delivery in self._list_deliveries():
-            is_due = delivery.call is None and context.clock.is_due(delivery.retry_at)
-            if is_due and (recipients := self._list_recipients(delivery)):
-                contact = context.rng.choice(recipients).contact
-                delivery.call = context.calls.start_call(contact, delivery.body, delivery.payloads)
-                self._count_exposure(delivery)
-
-    def _list_deliveries(self) -> list[_Delivery]:
-        return [*self._copies.values(), *self._shares]
+        clock = self._context.clock
+        for copy in self._copies.values():
+            if copy.call is None and clock.is_due(copy.retry_at):
+                self._send_copy(copy)
+        for share in self._shares:
+            if share.share_id is None and clock.is_due(share.retry_at):
+                self._send_share(share)
 
     def _add_deliveries(self) -> None:
         state = self._context.state
         for index, log in enumerate(state.logs):
             for block_id in log.block_remainders.keys() & state.accounts[index].remainders.keys() - self._copies.keys():
-                self._copies[block_id] = _Delivery(RemainderCopy(index, block_id), [log.block_remainders[block_id]])
+                self._copies[block_id] = _Copy(RemainderCopy(index, block_id), log.block_remainders[block_id])
         sealed_labels = [log.sealed_label for log in state.logs]
-        if sealed_labels != self._sealed_labels and all(each.is_confirmed for each in self._shares):
-            body = RemainderShare(any(log.has_had_update for log in state.logs))
+        if sealed_labels != self._sealed_labels and not self._has_open_share:
+            has_update = any(log.has_had_update for log in state.logs)
             by_stripe = [_encode_shares(state, stripe.index, self._context.rng) for stripe in state.stripes]
-            self._shares = [_Delivery(body, list(each)) for each in zip(*by_stripe, strict=True) if any(each)]
+            self._shares = [_Share(list(each), has_update) for each in zip(*by_stripe, strict=True) if any(each)]
             self._sealed_labels = sealed_labels
 
-    def _finish_delivery(self, delivery: _Delivery) -> None:
-        context, call = self._context, delivery.call
-        if call is None or not call.is_finished or delivery.is_confirmed:
-            return
-        if call.reply is None:
-            delivery.call, delivery.retry_at = None, context.clock.now + context.clock.failure_retry_s
-            return
-        if isinstance(delivery.body, RemainderShare):
-            for index, data in enumerate(delivery.payloads):
-                context.save_record(RemainderAdded(index, data, -1.0, has_update=False))
-        delivery.is_confirmed, delivery.payloads = True, []
+    def _finish_deliveries(self) -> None:
+        retry_at = self._context.clock.now + self._context.clock.failure_retry_s
+        for copy in self._copies.values():
+            if copy.call is not None and copy.call.is_finished and copy.call.reply is None:
+                copy.call, copy.retry_at = None, retry_at
+        for share in self._shares:
+            if share.share_id in self._sender.confirmed_ids:
+                share.payloads = []
+            elif share.share_id is not None and share.share_id not in self._context.state.open_shares:
+                share.share_id, share.receiver_id, share.retry_at = None, None, retry_at
 
-    def _list_recipients(self, delivery: _Delivery) -> list[Neighbor]:
-        """Prefer a neighbor that lacks the other share, or that is not the owner, which has the block's remainder."""
-        context, available = self._context, self._neighbors.list_available()
-        if isinstance(delivery.body, RemainderCopy):
-            accounts = context.state.accounts[delivery.body.stripe_index].by_id.values()
-            avoided_ids, may_share = [each.head.owner_id for each in accounts], True
-        else:
-            avoided_ids = self._list_share_recipient_ids()
-            may_share = context.settings.small_batch_policy != "hold" or not delivery.body.has_update
-        preferred = [each for each in available if each.contact.peer_id not in avoided_ids]
-        return preferred or (available if may_share else [])
+    def _send_copy(self, copy: _Copy) -> None:
+        """Prefer a neighbor that is not the owner, which has the block's remainder."""
+        accounts = self._context.state.accounts[copy.body.stripe_index].by_id.values()
+        if contact := self._choose_receiver([each.head.owner_id for each in accounts], may_repeat=True):
+            copy.call = self._context.calls.start_call(contact, copy.body, [copy.data])
 
-    def _list_share_recipient_ids(self) -> list[int]:
-        return [each.call.contact.peer_id for each in self._shares if each.call is not None]
+    def _send_share(self, share: _Share) -> None:
+        """Prefer a neighbor that lacks the other share."""
+        context, receiver_ids = self._context, [each.receiver_id for each in self._shares]
+        may_repeat = context.settings.small_batch_policy != "hold" or not share.has_update
+        if contact := self._choose_receiver(receiver_ids, may_repeat=may_repeat):
+            share.share_id = self._sender.send_share(contact, share.payloads, has_update=share.has_update)
+            share.receiver_id = contact.peer_id
+            if share.has_update and contact.peer_id in receiver_ids:
+                context.counters["exposed_uploads"] += sum(map(bool, share.payloads))
 
-    def _count_exposure(self, delivery: _Delivery) -> None:
-        peer_ids = self._list_share_recipient_ids()
-        if (
-            isinstance(delivery.body, RemainderShare)
-            and delivery.body.has_update
-            and len(set(peer_ids)) < len(peer_ids)
-        ):
-            self._context.counters["exposed_uploads"] += sum(map(bool, delivery.payloads))
-
-
-def accept_remainder_share(context: Context, request: Request[CallBody], body: RemainderShare) -> None:
-    """Add the share to this peer's remainders and confirm it, or raise ProtocolError."""
-    stripes = context.state.stripes
-    if len(request.payloads) != len(stripes):
-        raise ProtocolError(f"a RemainderShare must have {len(stripes)} payloads, got {len(request.payloads)}")
-    for stripe, data in zip(stripes, request.payloads, strict=True):
-        # As in `AuthorLog.drop_join_remainder`.
-        if body.has_update or not context.state.progress[stripe.index].branches:
-            context.save_record(RemainderAdded(stripe.index, data, 1.0, body.has_update))
-    request.send_reply(Confirmation())
+    def _choose_receiver(self, avoided_ids: Container[int | None], *, may_repeat: bool) -> Contact | None:
+        available = [each.contact for each in self._neighbors.list_available()]
+        preferred = [each for each in available if each.peer_id not in avoided_ids]
+        candidates = preferred or (available if may_repeat else [])
+        return self._context.rng.choice(candidates) if candidates else None
 
 
 def split_remainder(remainder: Float64Array, bounds: Bounds, rng: random.Random) -> tuple[Float64Array, Float64Array]:

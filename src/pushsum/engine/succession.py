@@ -24,6 +24,7 @@ from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID
 from pushsum.accounts.version import Version
 from pushsum.engine.remainder_handover import RemainderHandover
+from pushsum.engine.share_sender import ShareSender
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import ProtocolError
 from pushsum.replication.replica import LEAVER_COPY_COUNT
@@ -39,13 +40,18 @@ class Succession:
     """The state of one call to `leave`."""
 
     def __init__(
-        self, context: Context, neighbors: Neighbors, joins: JoinGossip, stripes: list[StripeInstance]
+        self,
+        context: Context,
+        neighbors: Neighbors,
+        joins: JoinGossip,
+        stripes: list[StripeInstance],
+        sender: ShareSender,
     ) -> None:
         self._context = context
         self._neighbors = neighbors
         self._joins = joins
         self._stripes = stripes
-        self._remainders = RemainderHandover(context, neighbors)
+        self._remainders = RemainderHandover(context, neighbors, sender)
         # The request for the digests of the successor's joins, and then the `SuccessorRequest`.
         self._digest_call: Call[CallBody] | None = None
         self._call: Call[CallBody] | None = None

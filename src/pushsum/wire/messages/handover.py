@@ -42,6 +42,8 @@ class RemainderShare:
 
     # False if the sender has only rounded a joined model.
     has_update: bool
+    # A receiver that has saved this share only confirms it again.
+    share_id: Identifier
 
 
 @dataclass(frozen=True, slots=True)
