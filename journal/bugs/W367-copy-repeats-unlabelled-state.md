@@ -1,4 +1,4 @@
-# W367: both copies of a directory sent its rounding remainder (fixed, with two related limits)
+# W367: both copies of a directory sent its rounding remainder (fixed, with one related limit)
 
 **Found by.** A review by a language model.
 
@@ -12,8 +12,9 @@
 
 **Cost.** A moved directory loses one remainder, as an uninstalled phone does.
 
-**Still open.** Neither was attempted, and neither has a test.
+**A batch of several updates.** A copy that was taken between the write and the sync of a batch has one entry with those updates and the earlier pending ones. If a power failure then took the batch from the original, the earlier ones
+counted twice, unless the batch had only one update. The log now has the size of its last batch, and the copy gives up that many labels. Those updates were never acknowledged.
+See `test_a_copy_with_several_updates_that_its_original_has_lost_repeats_no_earlier_update` in `tests/protocol/test_label_jumps.py`.
 
-- A copy that is taken between the write and the sync of several updates has one entry with all of them. If a power failure then takes two or more from the original, the earlier pending updates count twice.
-  The entry has only their sum. The store knows which records were unsynced, so the copy could seal before those.
-- A snapshot of a process's memory that is resumed twice is not noticed. Both have the same state, random numbers and files, so each sees only a pause.
+**No fix is possible for a snapshot of a process's memory that is resumed twice.** Each copy has the same state, incarnation and files as a process that was only paused. While it is offline it also gets the same inputs, so it must return a receipt with the next label, and
+both use that label for different updates. Later, the one that finds its label published sees the same manifest as if its own upload had counted. Any pending update at the time of the snapshot is the form of [L3](L3-copied-disks.md) that is final on both sides.

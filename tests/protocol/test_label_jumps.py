@@ -208,3 +208,26 @@ def test_only_a_run_that_saves_a_step_before_it_has_caught_up_adds_a_row_to_the_
     manifest = swarm.devices["a"].state.replica.progress[0].manifest
     assert len(manifest.list_ranges(swarm.devices[name].state.replica.peer_id)) == row_count
     assert get_value(swarm, name) == pytest.approx(7.0, abs=0.01)
+
+
+@pytest.mark.parametrize("is_copy_first", [False, True])
+def test_a_copy_with_several_updates_that_its_original_has_lost_repeats_no_earlier_update(is_copy_first):
+    swarm = create_swarm("abcd", stripe_count=1, workload=FixedWorkload({"w": np.ones(8)}))
+    swarm.add_host("copy", ["a", "b"])
+    swarm.network.set_offline(name := find_non_owner(swarm), True)
+    swarm.submit_update(name, {"w": np.full(8, 4.0)})
+    synced = swarm.take_backup(name)
+
+    def submit_batch(core, now):
+        for update_id in "xyz":
+            core.submit_update(np.zeros(8), update_id, now)
+
+    swarm.devices[name].call(submit_batch)
+    copy = swarm.restore_backup(swarm.take_backup(name), "copy")
+    # A power loss that keeps nothing of the batch.
+    device = swarm.restore_backup(synced, name, keeps_identity=True)
+    swarm.network.set_offline(name, False)
+    for each in (copy, device) if is_copy_first else (device, copy):
+        each.start()
+        assert_converges_to(swarm, 2.0)
+    assert (copy.state.receipts.count, device.state.receipts.count) == (4, 1)

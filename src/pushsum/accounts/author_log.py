@@ -152,6 +152,9 @@ class AuthorLog:
     copied_id: EntryId | None = None
     # The entries, not final at that time, that the replica has counted.
     counted_ids: tuple[EntryId, ...] = ()
+    # How many updates the batch of the last one has saved, and that number for the last update of `copied_id`.
+    batch_update_count: int = 1
+    copied_batch_update_count: int = 1
 
     @property
     def unsealed_mass(self) -> Float64Array:
@@ -279,14 +282,15 @@ class AuthorLog:
         return self if entry.entry_id in self.list_entry_ids() else replace(self, entries=(*self.entries, entry))
 
     def trim_copied_entry(self, manifest: Manifest) -> "AuthorLog":
-        """Take the last label from the entry `copied_id`, if `manifest` conflicts with it in that label alone.
+        """Take the labels of its last batch from the entry `copied_id`, if `manifest` conflicts only with those.
 
-        The copy was then made before the last update was synced, and the original has lost that in a power failure. It
-        was never acknowledged, so it may count or not, whereas new labels would repeat the updates before it.
+        The copy was then made before that batch was synced, and the original has lost it in a power failure. Its
+        updates were never acknowledged, so they may count or not, whereas new labels would repeat those before them.
         """
-        if (old := self.copied_id) is None or not old.conflicts_with(manifest) or old.stop - old.start < 2:
+        if (old := self.copied_id) is None or not old.conflicts_with(manifest):
             return self
-        if (new := replace(old, stop=old.stop - 1)).conflicts_with(manifest):
+        new = replace(old, stop=old.stop - self.copied_batch_update_count)
+        if new.stop <= new.start or new.conflicts_with(manifest):
             return self
         entries = tuple(replace(each, entry_id=new) if each.entry_id == old else each for each in self.entries)
         return replace(self, entries=entries, copied_id=None)

@@ -28,11 +28,10 @@ def replace_peer_id(
         if drops_remainder and log.unsealed_indexes is None:
             doubted = replace(doubted.replace_unsealed_mass(create_zero_mass()), join_remainder=create_zero_mass())
         own_ids = [each.entry_id for each in log.entries if each.has_update and each.entry_id.author_id == old_id]
-        copied_id = own_ids[-1] if own_ids and not was_forked else log.copied_id
+        if own_ids and not was_forked:
+            doubted = replace(doubted, copied_id=own_ids[-1], copied_batch_update_count=log.batch_update_count)
         next_label = first_label + int(log.unsealed_indexes is not None)
-        state.logs[index] = replace(
-            doubted, sealed_label=first_label, next_label=next_label, gap_start=None, copied_id=copied_id
-        )
+        state.logs[index] = replace(doubted, sealed_label=first_label, next_label=next_label, gap_start=None)
         state.logs[index] = state.logs[index].clear_copy_doubts(state.accounts[index].final_header.manifest)
         state.step_logs[index] = replace(state.step_logs[index].drop_remainder(), issued_label=0, gap_stop=0)
 

@@ -45,6 +45,8 @@ class ContributionAdded:
     min_label: int = 0
     # Whether the labels before the last one below `min_label` stay unused.
     leaves_gap: bool = False
+    # The plain updates that the batch has saved up to this one.
+    batch_update_count: int = 1
 
 
 @dataclass(frozen=True, slots=True)
@@ -550,6 +552,7 @@ def _add_contribution(state: ReplicaState, record: ContributionAdded) -> None:
     for stripe in state.stripes:
         log, values = state.logs[stripe.index], stripe.select(record.values)
         log = log.skip_labels(record.min_label - 1) if record.leaves_gap else log
+        log = replace(log, batch_update_count=record.batch_update_count)
         state.logs[stripe.index] = log.add_mass(values, record.update_indexes, record.min_label, record.factor)
     if record.update_indexes[0] == 0:
         _mark_joined(state)

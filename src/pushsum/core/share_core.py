@@ -305,7 +305,7 @@ class ShareCore:
             )
             node.writer.write_record(StepPending(update_id, saved_weight, steps.last_label))
         else:
-            node.engine.save_update(delta, update_index)
+            node.engine.save_update(delta, update_index, node.writer.count_unsaved_updates() + 1)
         receipt = Receipt(update_id, update_index, self._clock.round_index, scale, digest, self.state.generation_number)
         receipt = replace(receipt, is_scale_exact=step_weight is None)
         node.save_clock()

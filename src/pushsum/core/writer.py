@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from pushsum.accounts.records import ReplicaRecord
+from pushsum.accounts.records import ContributionAdded, ReplicaRecord
 from pushsum.core.state import CheckpointSaved, ReplicaChanged, ShareRecord, ShareState, UpgradeChanged, apply_record
 from pushsum.overlay.effects import Archive, Effects
 from pushsum.upgrade.state import UpgradeRecord
@@ -31,6 +31,11 @@ class RecordWriter:
 
     def write_upgrade_record(self, record: UpgradeRecord, sync: bool) -> None:
         self.write_record(UpgradeChanged(record), sync=sync)
+
+    def count_unsaved_updates(self) -> int:
+        """Return the number of plain updates in the present batch."""
+        records = (each.record for each in self.effects.records if isinstance(each, ReplicaChanged))
+        return sum(isinstance(each, ContributionAdded) and each.update_indexes[0] > 0 for each in records)
 
     def create_upgrade_disk(self) -> Disk:
         state, writes = self.state, (self.write_upgrade_record, self.write_replica_record)

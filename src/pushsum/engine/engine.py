@@ -382,7 +382,7 @@ class Engine:
     def mark_revoked_joins(self) -> None:
         self._joins.mark_revoked_joins()
 
-    def save_update(self, delta: Array, update_index: int) -> None:
+    def save_update(self, delta: Array, update_index: int, batch_update_count: int = 1) -> None:
         context, indexes = self._context, (update_index, update_index)
         assert context.state.has_joined and update_index > 0, "an update follows the join, which has index 0"
         leaves_gap, self._needs_gap = self._needs_gap, False
@@ -391,7 +391,7 @@ class Engine:
             # An adoption may be unsealed, and its entry would cover the gap.
             seal_updates(context)
         weight = to_float(context.state.weight_units)
-        context.save_record(ContributionAdded(delta, weight, indexes, self._min_label, leaves_gap))
+        context.save_record(ContributionAdded(delta, weight, indexes, self._min_label, leaves_gap, batch_update_count))
         context.clock.schedule(context.clock.now)
 
     def get_estimate(self) -> Array:
