@@ -10,7 +10,7 @@
 the original's accounts are unchanged, it takes those over and opens that account (`engine/moves.py`). One member must have the peer id that the copy knew, or old backups of a whole swarm would confirm each other.
 
 At first the copy waited for those connections to arise by chance. With all members running, that happened at 12 members, and at 20 not within 100 rounds. It now links to all members, after 1, 2, 4 and so on rounds of each run,
-and the update becomes final at 20 and 32 members too, public or behind NAT.
+and the update becomes final at 20 and 32 members too, public or behind NAT. With 20 real processes it took 4 rounds, and before was not final after 40.
 
 **Still open.** The updates count, but are not final, while a member is absent, from 33 members, where the copy does not try to link to all, and after the move of a killed peer.
 An absent member may be running with the original, which must then go on without a quorum. The copy has the same disk and gets the same messages as after a move, so taking over would turn a delay into a fork.

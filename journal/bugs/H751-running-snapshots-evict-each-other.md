@@ -14,6 +14,6 @@ All estimates were right, but a copy was not current while it had no connection.
 | A pause between dials | It only slows the replacements. |
 | Any return of a replaced incarnation as the sign | The delayed Hello of a stopped run would make its restart give up its accounts. |
 
-**Test.** `test_two_copies_that_run_side_by_side_keep_their_connections` and the two tests after it, in `tests/protocol/test_forks.py`.
+**Test.** `test_two_copies_that_run_side_by_side_keep_their_connections` and the two tests after it, in `tests/protocol/test_forks.py`. Four real processes made 29 dials a round before, and none after.
 
 **Cost.** One message type, and a ping when a restart replaces an open connection. After a delayed Hello, the running peer is refused by that neighbor for one timeout. Two snapshots without a common neighbor still share their id until they have one.

@@ -26,7 +26,7 @@ and sends it under an author id that it derives from the label, as would each of
 
 Two disks that both run connected, on two sides of a partition, can still issue overlapping labels, which is a fork ([L3](L3-copied-disks.md)).
 
-**Test.** `tests/protocol/test_label_jumps.py`.
+**Test.** `tests/protocol/test_label_jumps.py`. On real processes, such a step had a final receipt and the coefficient 0 before, and has 1 now.
 
 **Cost.** 24 bytes in each stripe's manifest for each later run that saves a plain update, or a step before it has caught up, until the next generation.
 A job trains only from a current estimate, and so adds nothing. Steps from before and after such a gap take two uploads.

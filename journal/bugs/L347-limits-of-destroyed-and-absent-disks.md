@@ -19,6 +19,6 @@
 | 36 and 32 | 2.8e-4 | 2.9e-4 | 0.28 | 248 | 40 rounds, 625 MB |
 | 46 and 42 | 2.8e-4 | 2.8e-4 | 3.9e-4 | 396 | 42 rounds, 641 MB |
 
-That only moves the limit, and a third more rounds is more than Convergence leaves: 200 peers already take 45 of its 60. It was not kept.
+That only moves the limit, and it breaks Convergence: with 36 and 32 bits, 200 peers with 5M parameters took 82 rounds, where 60 are promised and [45 were measured](../../docs/pairs.md#cost). It was not kept.
 
 **Test.** `tests/protocol/test_open_limits.py`, whose tests are expected to fail. `tests/protocol/test_tentative_joins.py` and `tests/protocol/test_stopped_owner.py` check the states after a retry has dropped out.

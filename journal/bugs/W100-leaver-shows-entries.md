@@ -23,6 +23,6 @@ The leaver cannot tell which, or whether that owner will return.
 Secret shares on two neighbors would postpone the exposure until the sum is void. But then both must still exist and meet, which turns a loss that needs one particular disk into one that needs either of two.
 
 **Test.** `test_with_hold_a_leaver_waits_until_its_retried_update_is_final` and `test_a_leaver_waits_for_finality_if_the_absent_owner_is_back` in `tests/protocol/test_stopped_owner.py`, which also has the remaining case as an expected failure.
-The fault search no longer exempts leavers from its check of `hold`.
+The fault search no longer exempts leavers from its check of `hold`. On real processes under `hold`, `leave` timed out while the owner was down, and returned after its restart with no exposure.
 
 **Cost.** With `hold`, `leave` times out for good if an update was retried past a destroyed owner, or was pending in a copied directory, and for the last but one member if it has had an update. `suspend` still returns.
