@@ -34,7 +34,7 @@ again, since it has only their sum (`tests/protocol/test_label_jumps.py`). And a
 | Form | State | Test, in `tests/protocol` |
 |---|---|---|
 | A fork loses other peers' final updates | [Rescued](../fork-rescue.md) once the restored owner has run after the heal. They are missing until then. They stay lost if that disk is destroyed or has resumed accounts again, or if an entry of another peer is final on both sides. The needed sum is then on no disk. | `test_forks.py`; the expected failures of `test_rollback.py` and `test_pending_updates.py` also forbid the gap before a rescue |
-| A fork drops a final join, and magnifies that author's updates | Fixed. The join is rescued like any entry. If it cannot be, its author keeps its weight in the divisor of the updates, unless it is a migrated or copied directory. | `test_forks.py` |
+| A fork drops a final join, and magnifies that author's updates | Fixed. The join is rescued like any entry. If it cannot be, its author keeps its weight in the divisor of the updates, also if it is a copy. A directory from 0.4 has no join entry whose absence would show the loss, and only its own weight then bounds the divisor. | `test_forks.py` |
 | An entry is final on both sides, in unrelated accounts | Not fixable; see below. | `test_copied_disks.py` |
 | A snapshot publishes the first updates of a longer entry | Not fixable on a bounded disk. Any prefix may be the snapshot's, so the other disk would need each update by itself. | `test_label_jumps.py` |
 | An update is submitted again after a restore | Not fixable without the ids of all updates in the manifests, which at 8 bytes each are 1.4 GB a day. Even then, the copy may be offline when it must return the receipt, and may add the update to an entry with others. | `test_copied_disks.py` |

@@ -12,7 +12,8 @@ in which time no neighbor replaces it. A peer that meets a neighbor with another
 **Rejected.** "Not current while any neighbor is ahead" would be true of a slow peer at nearly all times. Dating an owner by the reports alone would let its `round_index` lag by two rounds.
 
 **A related error.** An idle peer saved its clock once in 360 rounds, so after a crash it seemed stale and refused its own estimate as a base. It now saves it four times in K rounds,
-without a sync. The estimate can still seem that much older, never newer. Saving in every round is the only exact rule, and would write a page every 10 s.
+without a sync. The estimate can still seem that much older, never newer. No rule removes that without a write in every round, which conflicts with the promise that an idle peer writes almost nothing: a crash just after a save and one just before
+the next leave the same disk, and only the second has mixed in between. A wall clock that has gone back leaves the downtime unknown in the same way.
 
 **Test.** `tests/protocol/test_recency.py`.
 

@@ -96,8 +96,11 @@ def test_a_fork_keeps_the_entries_of_both_sides(stopped_names, mixing):
     assert_converges_to(swarm, 6.5)
 
 
-def heal_without_restored_owner():
+def heal_without_restored_owner(*, is_heavy_copied=False):
     swarm = fork_with_entries_on_both_sides()
+    if is_heavy_copied:
+        swarm.restore_backup(swarm.take_backup("heavy"), "heavy").start()
+        swarm.run_rounds(3)
     complete_handover(swarm, "a", is_permanent=False)
     swarm.destroy_disk("a")
     for name in ("d", "e", "heavy"):
@@ -114,8 +117,9 @@ def test_a_fork_keeps_the_entries_of_both_sides_after_the_restored_owner_is_unin
     assert get_value(heal_without_restored_owner(), "d") == pytest.approx(5.5, abs=0.01)
 
 
-def test_the_updates_of_an_author_whose_join_a_fork_has_dropped_are_not_magnified():
-    swarm = heal_without_restored_owner()
+@pytest.mark.parametrize("is_copied", [False, True])
+def test_the_updates_of_an_author_whose_join_a_fork_has_dropped_are_not_magnified(is_copied):
+    swarm = heal_without_restored_owner(is_heavy_copied=is_copied)
     assert get_value(swarm, "d") == pytest.approx(1 + 15 / 5, abs=0.01)
     swarm.submit_update("heavy", {"w": np.full(8, 2.0)})
     swarm.run_rounds(8)

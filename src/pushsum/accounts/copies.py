@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+from pushsum.accounts.author_log import EntryId
 from pushsum.accounts.joins import JoinId, select_members
 from pushsum.accounts.state import PossibleMove, ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, create_zero_mass
@@ -15,6 +16,10 @@ def replace_peer_id(
 ) -> None:
     """See `records.PeerIdReplaced`."""
     old_id, was_forked = state.peer_id, state.is_forked
+    join_entry_id = EntryId(state.join_id, 0, 1)
+    state.has_join_entry |= old_id == state.join_id and (
+        join_entry_id in state.logs[0].list_entry_ids() or join_entry_id.is_in(state.accounts[0].total.manifest)
+    )
     state.move = _describe_move(state, move_account_id) if move_account_id else None
     slots = {move_account_id if state.move else UNKNOWN_ACCOUNT_ID: 1}
     state.peer_id, state.is_forked, state.is_join_shared = peer_id, False, True

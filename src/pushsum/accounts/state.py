@@ -86,6 +86,8 @@ class ReplicaState:
     # By share id, and the ids of the last shares that this peer has added to its remainder.
     open_shares: dict[int, OpenShare] = field(default_factory=dict)
     received_share_ids: tuple[int, ...] = ()
+    # Whether the join was an entry of `join_id` when `peer_id` was replaced. That of a migrated directory is not.
+    has_join_entry: bool = False
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:

@@ -242,7 +242,8 @@ class Author:
         entry_id, join = EntryId(state.join_id, 0, 1), state.joins.get(state.join_id)
         units = sum(each.weight_units for each in self.log.entries if each.entry_id == entry_id)
         # The weight of a migrated directory, which has a new peer id, is in other entries.
-        if not units and join and join.generation_number == state.generation_number and state.peer_id == state.join_id:
+        has_entry = state.peer_id == state.join_id or state.has_join_entry
+        if not units and join and join.generation_number == state.generation_number and has_entry:
             units = 0 if entry_id.is_in(self._replica.accounts.final_header.manifest) else join.weight_units
         return {state.join_id: units} if units > 0 else {}
 
