@@ -7,13 +7,20 @@ If the old side trains too, they count with the weight of its training.
 
 **Cause.** An old directory has one mass, in which joined models and published updates cannot be told apart. A trained swarm ignores joined models.
 
-**Argument.** The right entry is that mass minus its weight times the average from which the new side began to train. No peer keeps that average, only a sketch of it, and keeping it would cost every phone a model for as long as an old
-directory may return. If the old side has trained too, its model is a sum of steps and plain updates whose parts it never recorded. No attempt was built. Two designs were worked out:
+**A failed attempt.** The right entry is that mass minus its weight times the average from which the new side began to train. A prototype handed that average to every late directory, outside the protocol.
+Unless it knew of a step on the old side, the directory added the difference as an update.
 
-| Design | Why it was not built |
-|---|---|
-| Upgraded directories keep that average, and a late one fetches it and adds the difference as an update | The sides of a partition keep different averages. If the old side trains later, its model has the same updates, which then count again. |
-| A directory that only averaged adds its mass as an update from the start | A swarm that new installations have trained would get the whole model a second time, and so would one whose old side trains later. |
+| Simulated rollout | Without | With the prototype |
+|---|---|---|
+| The old side only averages: relative error in two rollouts | 0.26 and 0.53 | Under 1e-10 |
+| The old side has stepped from 2.4 to 12.7, and a host upgrades before any of its trainers: the final model | 12.0 | 16.3 |
+
+In the second row the host took the steps of peers without a `Trainer` for plain updates, and added them. The first trainer then installed them again with its model. The same follows if the old side starts
+to train after such a directory has upgraded, which it cannot foresee. Counting twice is worse than a receipt that reports its doubt, so the prototype was not kept.
+
+Taking the difference back needs its author, which may be uninstalled by then. And for an old side with both kinds, nothing can work: swapping the values of a step and a plain update of one phone leaves the same mass on every disk, but the merge must scale only the step.
+
+A directory that only averaged could add its mass as an update from the start. That was not built: a swarm that new installations have trained would get the whole model a second time.
 
 **What changed.** The receipts of such a directory have `is_scale_exact=False`, and never become final. Its updates that it had not sent count whole.
 

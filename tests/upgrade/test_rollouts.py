@@ -195,16 +195,33 @@ def test_a_backup_that_first_meets_only_a_new_peer_takes_back_no_weight():
     assert device.state.replica.get_weight_units(0) == to_units(sum(rollout.weights.values()) + 1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L387: the first copy of an old directory counts")
-def test_the_weight_is_exact_if_a_backup_upgrades_before_its_original():
-    rollout = Rollout(DIRECTORY / "1d0bd08-17.txz")
+def upgrade_backup_first(seed):
+    """Return the rollout `seed` after a backup, all other directories and then its original have upgraded."""
+    rollout = Rollout(DIRECTORY / f"1d0bd08-{seed}.txz")
     key = next(each for each in rollout.disks if each.endswith("backup"))
     rollout.swarm.start_peer("host0", rollout.disks.pop(key))
     original = rollout.disks.pop(name := key.removesuffix("backup"))
     upgrade_peers(rollout, rollout.disks)
     rollout.swarm.start_peer(name, original)
     rollout.swarm.run_rounds(20)
-    assert rollout.swarm.devices[name].state.replica.get_weight_units(0) == to_units(sum(rollout.weights.values()))
+    return rollout, name
+
+
+@pytest.mark.parametrize("seed", [17, 1085], ids=["gained", "passed on"])
+def test_the_weight_is_exact_if_a_backup_upgrades_before_its_original(seed):
+    rollout, name = upgrade_backup_first(seed)
+    expected_units = to_units(sum(rollout.weights.values()))
+    assert rollout.swarm.devices[name].state.replica.get_weight_units(0) == expected_units
+    rollout.expected["generation_model"] = np.ones(12)
+    rollout.start_generation()
+    rollout.swarm.run_rounds(20)
+    assert rollout.swarm.devices[name].state.replica.get_weight_units(0) == expected_units
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="L387: no disk has the mass that the backup has added")
+def test_the_average_is_exact_if_a_backup_upgrades_before_its_original():
+    rollout, name = upgrade_backup_first(1085)
+    assert np.allclose(rollout.read_tensor(name), rollout.masses[0] / sum(rollout.weights.values()), rtol=1e-3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L388: a trained swarm ignores the old side's mass")

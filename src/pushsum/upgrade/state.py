@@ -161,6 +161,10 @@ class OldDirectory:
     step: OldStep | None = None
     # By the author ids in `holder_ids`.
     holder_join_ids: dict[int, JoinId] = field(default_factory=dict)
+    # Whether this disk has written its `WeightNotice`, which then does not show that a copy has upgraded.
+    has_announced: bool = False
+    # Its last local time and sequence number, which are less in a backup. They are 0 if 0.5 has migrated it.
+    version: tuple[float, int] = (0.0, 0)
 
     @property
     def source_id(self) -> int:
@@ -271,12 +275,19 @@ class DirectorySuperseded:
     """Another copy of the old directory has upgraded before, and has the updates up to `update_count`."""
 
     update_count: int
+    # The weight that this directory holds beyond the other copy, if that is its backup.
+    difference: OpenShare | None = None
 
 
 @dataclass(frozen=True, slots=True)
 class OldStepSettled:
     # Whether a copy of the directory may have saved it again. Otherwise this disk has, or has dropped it as stale.
     is_unknown: bool
+
+
+@dataclass(frozen=True, slots=True)
+class DirectoryAnnounced:
+    pass
 
 
 # A record's index is its tag on disk, so new ones go at the end.
@@ -289,6 +300,7 @@ UpgradeRecord = (
     | LeaversMerged
     | DirectorySuperseded
     | OldStepSettled
+    | DirectoryAnnounced
 )
 
 
@@ -311,8 +323,12 @@ def apply_record(state: UpgradeState, record: UpgradeRecord) -> None:
             state.directory.has_estimate = False
         case LeaversMerged(corrections) if state.directory:
             state.directory.leavers, state.corrections = {}, state.corrections | corrections
-        case DirectorySuperseded(update_count) if state.directory:
+        case DirectoryAnnounced() if state.directory:
+            state.directory.has_announced = True
+        case DirectorySuperseded(update_count, difference) if state.directory:
             _supersede_directory(state, state.directory, update_count)
+            if difference is not None:
+                state.add_share(difference)
         case OldStepSettled(is_unknown) if state.directory and (step := state.directory.step):
             indexes = (step.update_index, step.update_index) if is_unknown else None
             state.directory.unknown_indexes = unite_ranges([state.directory.unknown_indexes, indexes])

@@ -20,8 +20,10 @@ from pushsum.accounts.author_log import EntryId
 from pushsum.accounts.joins import MAX_JOIN_VERSION, Join
 from pushsum.accounts.records import ReplicaRecord
 from pushsum.accounts.state import ReplicaState
+from pushsum.accounts.sums import Lane
 from pushsum.base.arrays import Array
 from pushsum.base.receipts import Receipts
+from pushsum.base.weights import to_float
 from pushsum.engine.engine import Engine
 from pushsum.errors import ProtocolError
 from pushsum.overlay.clock import Clock
@@ -29,12 +31,15 @@ from pushsum.overlay.connections import Connection, Connections
 from pushsum.overlay.effects import Archive
 from pushsum.serialization import DecodeError
 from pushsum.upgrade import verdicts
+from pushsum.upgrade.blocks import BLOCKS_SERIALIZER, RawBlock
 from pushsum.upgrade.notice_gossip import NoticeGossip
 from pushsum.upgrade.old_branch import build_branch_record, count_later_steps, describe_old_side, has_old_branch
 from pushsum.upgrade.state import (
     ESTIMATE_BLOB_NAME,
     JOIN_LABEL,
+    REPAYMENT_LABEL,
     STEP_BLOB_NAME,
+    DirectoryAnnounced,
     DirectorySuperseded,
     EstimateReplaced,
     LeaversMerged,
@@ -95,6 +100,10 @@ class Upgrade:
         directory = disk.state.directory
         self._needs_notices = directory is not None and (
             directory.has_estimate or directory.join_blob_name in disk.state.shares
+        )
+        # Release 0.5 recorded only the notice itself.
+        self._has_announced = directory is not None and (
+            directory.has_announced or (not directory.digest and directory.source_id in disk.state.weights)
         )
 
     @property
@@ -226,14 +235,15 @@ class Upgrade:
     def _check_for_copy(self, engine: Engine, directory: OldDirectory) -> None:
         """Its shares add up only together, so none may join those of a copy with other contents."""
         notice = self._state.weights.get(directory.source_id)
-        if notice is None or directory.join_blob_name not in self._state.shares:
+        if notice is None or self._has_announced or directory.join_blob_name not in self._state.shares:
             return
         self._disk.write(OldStepSettled(is_unknown=True), True)
         # A later generation has the other copy's weight under other entry ids.
         has_switched = not self._state.shares[directory.join_blob_name].stripe_count
         if notice.digest != directory.digest or has_switched:
             update_count = notice.update_count if notice.digest else directory.update_count
-            self._disk.write(DirectorySuperseded(update_count), True)
+            difference = None if has_switched else self._save_difference(directory, notice)
+            self._disk.write(DirectorySuperseded(update_count, difference), True)
             replica = self._disk.replica
             if (join := replica.joins[replica.join_id]).generation_number != notice.generation_number:
                 version = min(join.version + 2, MAX_JOIN_VERSION - 1)
@@ -241,6 +251,36 @@ class Upgrade:
                     {replica.join_id: replace(join, version=version, generation_number=notice.generation_number)}
                 )
         self._disk.delete_unused_blobs()
+
+    def _save_difference(self, directory: OldDirectory, notice: WeightNotice) -> OpenShare | None:
+        """If `notice` is from a backup of `directory`, return a share of the weight that has come or gone since.
+
+        No disk has the backup's mass any more, so the share has this directory's estimate.
+        """
+        surplus_units = sum(each.surplus_units for each in self._state.claims if each.source_id == directory.source_id)
+        units, number = surplus_units - notice.surplus_units, self._generation_number
+        is_backup = notice.digest and notice.version < directory.version and notice.generation_number == number
+        author_id = compute_id(directory.source_id)
+        source_id = compute_id(author_id, JOIN_LABEL)
+        if not (is_backup and units and directory.has_estimate) or source_id in self._state.weights:
+            return None
+        entry_id = create_entry_id(author_id, JOIN_LABEL if units > 0 else REPAYMENT_LABEL)
+        share = OpenShare(entry_id, units, Lane.MODEL, number, 1, is_duplicate=True)
+        share = replace(share, is_repayment=units < 0, is_surplus=units > 0)
+        estimate = self.load_old_estimate()
+        if not self._disk.archive.can_save_blob(estimate.nbytes):
+            return None
+        self._disk.archive.save_blob(
+            share.blob_name, BLOCKS_SERIALIZER.encode((RawBlock(0, to_float(units), estimate),))
+        )
+        if share.is_repayment:
+            self._gossip.merge_notices(
+                NoticeList({source_id: WeightNotice(self._get_announcement_time(), units, number)})
+            )
+        return share
+
+    def _get_announcement_time(self) -> int:
+        return min(max(0, int(self._clock.wall_time)), 2**62)
 
     def _replace_estimate(self, directory: OldDirectory) -> None:
         is_model_lost = directory.training is not None and self._install_branches(directory.training)
@@ -261,20 +301,24 @@ class Upgrade:
         return not (training.is_trained or old.step_rates) and old.recency.distance > old.averaged_distance
 
     def _announce_claims(self) -> None:
-        now = min(max(0, int(self._clock.wall_time)), 2**62)
+        now = self._get_announcement_time()
         weights = {
             claim.source_id: self._build_notice(claim, now)
             for claim in self._state.claims
             if claim.source_id not in self._state.weights
             and (claim.generation_number != self._generation_number or self._is_counted(claim.entry_id))
         }
+        if self._state.directory is not None and self._state.directory.source_id in weights:
+            self._disk.write(DirectoryAnnounced(), True)
         self._has_changed |= self._gossip.merge_notices(NoticeList(weights))
 
     def _build_notice(self, claim: WeightClaim, now: int) -> WeightNotice:
         notice, directory = WeightNotice(now, claim.surplus_units, claim.generation_number), self._state.directory
         if directory is None or claim.source_id != directory.source_id:
             return notice
-        notice = replace(notice, digest=directory.digest, update_count=directory.update_count)
+        notice = replace(
+            notice, digest=directory.digest, update_count=directory.update_count, version=directory.version
+        )
         if (training := directory.training) is None:
             return notice
         has_branches = any(each.branches for each in self._disk.replica.progress)

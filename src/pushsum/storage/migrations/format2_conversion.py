@@ -104,6 +104,7 @@ def _convert_join(old: State, state: ShareState) -> None:
         -ledger.joined_weight,
         digest=compute_id(ledger.head.incarnation, ledger.head.sequence, old.receipts.count, old.holding.weight) or 1,
         holder_join_ids={compute_id(each): JoinId(each) for each in holder_ids},
+        version=(min(max(0.0, old.clock.local_time), MAX_MAGNITUDE), min(max(0, ledger.head.sequence), 2**62)),
     )
     if len(leavers) == len(others):
         # The last peer of a swarm is current only once it knows that all others have left.

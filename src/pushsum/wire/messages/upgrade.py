@@ -14,6 +14,7 @@ UNKNOWN_NUMBER = -1
 MAX_MAGNITUDE = 1e100
 ShareNumber = Annotated[int, Range(UNKNOWN_NUMBER, 2**63 - 2)]
 GenerationNumber = Annotated[int, Range(0, MAX_DOCUMENT_NUMBER)]
+_Count = Annotated[int, Range(0, 2**62)]
 _Digest = Annotated[int, Range(0, 2**64 - 1)]
 _Magnitude = Annotated[float, Range(0, MAX_MAGNITUDE)]
 _ChannelKey = tuple[Annotated[int, Range(-(2**128), 2**128)], _Digest]
@@ -31,9 +32,10 @@ class WeightNotice:
     # `Training.step_rate` of the old directory, and its `Training.distance` if its model has been averaged. Or 0.
     step_rate: _Magnitude = 0.0
     averaged_distance: _Magnitude = 0.0
-    # Those of the `OldDirectory`, which tell its copies apart. Both are 0 for a share, and if 0.5 has announced it.
+    # Those of the `OldDirectory`, which tell its copies apart. All are 0 for a share, and if 0.5 has announced it.
     digest: _Digest = 0
-    update_count: Annotated[int, Range(0, 2**62)] = 0
+    update_count: _Count = 0
+    version: tuple[_Magnitude, _Count] = (0.0, 0)
 
     def merge(self, other: "WeightNotice") -> "WeightNotice":
         return min(self, other)
