@@ -16,6 +16,11 @@ The replay of format 3 still drops the remainder, as its writer did. An author t
 | The ages in the branch's row statistics | A merged branch has those of one parent, which may lack the author's block. A sent row would then count twice. |
 | The owner keeps its last projections across its upgrade | It may upgrade last, or never. |
 
-**Still open.** Rows that later blocks have changed are dropped, as are all rows of a tensor whose grid has become coarser. In the test's small table, one further block leaves no row, so the fix helps mainly if the author upgrades before the others train again.
+That left no row after one further block, in the test's small table. But an owner's choice of rows depends only on earlier blocks. So the migration now recomputes it from the author's own statistics, as they were at the end of its log and before each of its last 8 step blocks.
+The branch's digest shows whether a guess is right. The author then keeps exactly the unsent rows, whatever later blocks have changed.
 
-**Test.** `test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed` in `tests/engine/test_step_remainder.py` replaces one whose model had no compressible row. Its case with three later steps is expected to fail. The runs on real processes were not repeated.
+**What has no fix.** The digest exists only if the peer that continues the branch had that block in its log, and not yet in its snapshot, when it upgraded. A guess also fails if the author lacked a block that its owner had, or if the divisor differed from the expected one.
+Rows that later blocks have changed are then dropped. Without the digest, take one execution in which the owner chose a row for the author's block, and one in which it did not, and another phone's later step added the same amount.
+The author's disk and the branch's values are the same in both, and format 3 saved nothing else of that block. Keeping the row would count it twice in the first.
+
+**Test.** `test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed` in `tests/engine/test_step_remainder.py` replaces one whose model had no compressible row. Its case with three later steps is expected to fail, and `test_a_migrated_author_recomputes_the_rows_of_its_upload` passes with them. The runs on real processes were not repeated.

@@ -14,6 +14,7 @@ from pushsum.engine.engine import Engine
 from pushsum.progress import step_compression
 from pushsum.progress.step_writer import StepWriter
 from pushsum.replication import replica
+from pushsum.storage.migrations.format3_steps import add_possible_uploads
 from tests.engine.test_step_compression import Training, measure_error, read_remainder, submit_correction
 from tests.engine.test_step_compression import fine_rounding as fine_rounding
 from tests.engine.test_step_compression import use_small_limits as use_small_limits
@@ -164,6 +165,26 @@ def test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_br
             node.stop()
     for node in training.nodes:
         node.start()
+    training.swarm.run_rounds(12)
+    assert author.counters["branches_received"] >= 2 and not author.has_pending_step()
+    assert read_remainder(author).any() and measure_error(training, slice(None)) < 1e-3
+
+
+def test_a_migrated_author_recomputes_the_rows_of_its_upload(fine_rounding, monkeypatch):
+    """L522."""
+    training, author = stop_author_before_its_block(monkeypatch)
+    training.nodes.remove(author)
+    training.train(3)
+    training.nodes.append(author)
+    for node in training.nodes:
+        if node is not author:
+            node.stop()
+    for node in training.nodes:
+        node.start()
+    state = author.state
+    for index, log in enumerate(state.step_logs):
+        state.step_logs[index] = replace(log, sparse_uploads=())
+        add_possible_uploads(state, index, [step_compression.list_statistics(state)])
     training.swarm.run_rounds(12)
     assert author.counters["branches_received"] >= 2 and not author.has_pending_step()
     assert read_remainder(author).any() and measure_error(training, slice(None)) < 1e-3

@@ -109,9 +109,10 @@ def keep_branch_rows(
         return log.drop_remainder()
     if digest == 0:
         return log
-    projections = (each.projection for each in log.sparse_uploads if each.projection.compute_digest() == digest)
-    if (projection := next(projections, None)) is None:
-        divisor = divisors.find_divisor(manifest, author_id) or log.remainder_divisor
+    divisor = divisors.find_divisor(manifest, author_id) or log.remainder_divisor
+    # Those that a migration has guessed lack the expected divisor, which is usually that of the block.
+    projections = (replace(each.projection, divisor=each.projection.divisor or divisor) for each in log.sparse_uploads)
+    if (projection := next((each for each in projections if each.compute_digest() == digest), None)) is None:
         return _keep_rows(log, entries, find_changed_mask(), divisor, bounds)
     return keep_unsent_rows(log, author_id, manifest, get_projector(projection), bounds)
 

@@ -87,7 +87,7 @@ def plan_projection(
         return None
     is_selected = np.ones(len(layout.sizes), bool)
     if divisor is not None:
-        is_selected = select_rows(layouts, _list_statistics(state), stripe_index)
+        is_selected = select_rows(layouts, list_statistics(state), stripe_index)
     table = np.frombuffer(b"".join(levels), np.uint8).reshape(len(levels), -1)
     rms = np.sqrt(np.exp2(table - float(_LEVEL_OFFSET)).mean(axis=0))
     upload_rms = _predict_rms(rms, _compute_row_fractions(layout, is_selected))
@@ -159,12 +159,12 @@ def _measure_common_rms(state: ReplicaState, projector: Projector, total: Sum) -
     return tuple(rms.clip(max=MAX_GRID_STEP).tolist())
 
 
-def _list_statistics(state: ReplicaState) -> list[bytes]:
+def list_statistics(state: ReplicaState) -> list[bytes]:
     return [each.merged.header.row_statistics if each.merged else b"" for each in state.progress]
 
 
 def _choose_grid_factor(state: ReplicaState) -> float:
-    statistics = _list_statistics(state)
+    statistics = list_statistics(state)
     layouts = (get_row_layout(state.schema, each) for each in state.stripes)
     is_dense = any(statistics) and not any(map(has_unsent_rows, statistics, layouts))
     return 2.0 if is_dense and state.schema.size >= _MIN_COARSE_MODEL_SIZE else 1.0

@@ -1,10 +1,12 @@
 """Converts a directory of disk format 3 to the current format, whose classes have only appended to its fields."""
 
-from collections.abc import Iterator
+from collections import deque
+from collections.abc import Iterable, Iterator
 
 import numpy as np
 
 from pushsum.accounts.joins import JoinMap, encode_joins
+from pushsum.accounts.layout import MAX_STRIPE_COUNT
 from pushsum.accounts.records import (
     AccountInstalled,
     BlockApplied,
@@ -16,6 +18,7 @@ from pushsum.accounts.records import (
     StepSaved,
 )
 from pushsum.core.state import ReplicaChanged, ShareRecord, ShareState, apply_record
+from pushsum.progress.step_compression import list_statistics
 from pushsum.storage.migrations.format3_gaps import unseal_foreign_entries
 from pushsum.storage.migrations.format3_merges import prepare_format3_merge
 from pushsum.storage.migrations.format3_steps import (
@@ -37,10 +40,14 @@ def migrate_format3(snapshot: Payload, batches: Iterator[Payload], _: BlobLoader
     """All blobs keep their names and their files."""
     state = snapshot.decode(SHARE_FORMAT.snapshot_serializer)
     state.replica.joins = _convert_joins(state.replica.joins)
+    # The row statistics before each of the last step blocks. An owner may have planned a pending step with any of them.
+    statistics: deque[list[bytes]] = deque(maxlen=MAX_STRIPE_COUNT)
     for batch in batches:
         for record in batch.decode(SHARE_FORMAT.batch_serializer):
+            if isinstance(record, ReplicaChanged) and isinstance(record.record, StepBlockApplied):
+                statistics.append(list_statistics(state.replica))
             apply_format3_record(state, record)
-    return convert_state(state), {}
+    return convert_state(state, statistics), {}
 
 
 def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
@@ -67,9 +74,9 @@ def apply_format3_record(state: ShareState, record: ShareRecord) -> None:
         drop_stale_remainder(state.replica, record.record.stripe_index)
 
 
-def convert_state(state: ShareState) -> ShareState:
+def convert_state(state: ShareState, earlier_statistics: Iterable[list[bytes]] = ()) -> ShareState:
     """Return the replayed `state` with the invariants of the current format."""
-    convert_steps(state)
+    convert_steps(state, earlier_statistics)
     return state
 
 

@@ -1,5 +1,6 @@
 """The step log of disk format 3, which added steps to its last entry and dropped them in each stripe separately."""
 
+from collections.abc import Iterable
 from dataclasses import replace
 
 from pushsum.accounts import step_remainder
@@ -12,7 +13,9 @@ from pushsum.accounts.sums import add_masses, decode_mass, encode_mass
 from pushsum.base.arrays import Bounds
 from pushsum.base.weights import to_units
 from pushsum.compression.projection import Projection
+from pushsum.compression.rows import get_row_layout, select_rows
 from pushsum.core.state import ShareState
+from pushsum.progress.step_compression import list_statistics
 
 _MAX_ENTRY_COUNT = 4
 _MAX_BLOCK_AGE = 2**32
@@ -63,7 +66,7 @@ def drop_remainder_before_branch(state: ReplicaState, record: BranchInstalled) -
         state.step_logs[index] = log.drop_remainder()
 
 
-def convert_steps(state: ShareState) -> None:
+def convert_steps(state: ShareState, earlier_statistics: Iterable[list[bytes]] = ()) -> None:
     """Give each sum of steps the weight of its heaviest. Mark all scales as estimates, since any may be one."""
     receipts = state.receipts
     weights = {
@@ -84,6 +87,7 @@ def convert_steps(state: ShareState) -> None:
     for index in range(len(state.replica.stripes)):
         _convert_block_counts(state.replica, index)
         _assume_sparse_upload(state.replica, index)
+        add_possible_uploads(state.replica, index, [*earlier_statistics, list_statistics(state.replica)])
     for key, receipt in receipts.recent.items():
         if receipts.find_step_label(receipt.update_index) is not None:
             receipts.recent[key] = replace(receipt, is_scale_exact=False)
@@ -94,6 +98,24 @@ def _assume_sparse_upload(state: ReplicaState, stripe_index: int) -> None:
     if (log := state.step_logs[stripe_index]).entries and len(log.remainder):
         upload = SparseUpload(log.entries[-1].stop, Projection(b"", ()))
         state.step_logs[stripe_index] = step_remainder.add_sparse_upload(log, upload)
+
+
+def add_possible_uploads(state: ReplicaState, stripe_index: int, statistics: Iterable[list[bytes]]) -> None:
+    """Add the rows that an owner with each of `statistics` would have chosen for a pending step, without a divisor.
+
+    A branch with that step has a digest of its block's rows, so a wrong guess is never used.
+    """
+    if not (log := state.step_logs[stripe_index]).entries:
+        return
+    layouts = [get_row_layout(state.schema, each) for each in state.stripes]
+    # Only sparse blocks add loads to the two bytes of each row.
+    if len(list_statistics(state)[stripe_index]) <= 2 * len(layouts[stripe_index].sizes):
+        return
+    for each in statistics:
+        if not (is_selected := select_rows(layouts, each, stripe_index)).all():
+            projection = Projection.from_rows(is_selected, layouts[stripe_index].is_compressible.astype(float))
+            log = step_remainder.add_sparse_upload(log, SparseUpload(log.entries[0].stop, projection))
+    state.step_logs[stripe_index] = log
 
 
 def _convert_block_counts(state: ReplicaState, stripe_index: int) -> None:
