@@ -30,6 +30,12 @@ A crash of the owner also lost the values of all authors that had stopped since 
 
 **Still open.** The upload of an author that stops is lost if the aggregator, the owner or a peer between them fails before that copy exists. Metrics are in memory only, so that is the loss of any crash.
 
+**A failed attempt.** An author whose aggregator did not answer took its upload for lost, and [deferred](P3-neighbor-receives-own-metrics.md) its values. In 9 simulated crashes of the aggregator at different times, the 4 that had lost the author's values
+then had them. But in the 4 in which the sum had been passed on, they counted twice, so it was not kept. Asking for the outcome in the next run would not help: after a partition, the author's side has a result without its upload, and the other side's replaces it.
+
+A copy must therefore count in the same window, under the same id, and no one peer may read it. Two neighbors could each keep a pad of such a copy, and add it to a later batch. That was not built. Nearly every stop would need it, and in a large fleet each
+copy needs a batch of its own, since one missing pad spoils the sum.
+
 **Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch` and `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes` has the crash, and is expected to fail before the sum.
 
 **Cost.** The copy has 24 bytes for each peer of the fleet, once a window, between two peers and back. One call in a stop within 5 rounds of an upload, and up to 1.25 s of that stop's 2 s. A member that takes over 0.5 s longer than a stopping one waits for the next collection.

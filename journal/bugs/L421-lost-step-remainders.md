@@ -22,10 +22,13 @@ That step now has the base of the remainder's last step, so its divisor is at le
 **Cost.** Nothing under the defaults. With `sparse`, each upload syncs a record with its bitmap of rows, and a branch's header has 8 more bytes for each block that is an author's last.
 A leaver's last round has [all rows](H520-sparse-leave-exceeds-reserve.md) for all trainers, and its `leave` times out while there is no full batch. Its step of zeros has a receipt, with an id that starts with `pushsum-remainder-`.
 
-**Open.** These still lose a remainder. No fix was tried for the last two.
+**Open.** These still lose a remainder.
 
 - An uninstall during a run. A second disk would show one phone's typing, and shares on two disks would cost more than the rows that `sparse` omits.
   One between runs would lose nothing if [`suspend` published the remainder](W284-late-rows-overshoot.md), which then times out without a full batch.
 - 64 blocks without a step of its author. Keeping it lets [rows overshoot](W284-late-rows-overshoot.md).
 - A copy of the directory, since both copies would send it, and it has no label. `test_a_moved_directory_keeps_its_remainder` is an expected failure.
-- A whole branch that adds a lent step together with a later one, or whose merged branches disagree on the author's last block.
+  In a failed attempt, the copy kept it unless a branch had a later step of the original. In the simulator it then counted once after a move, and if the original ran first. It counted twice if the copy ran first, and 1.5 times if both sent it together.
+  An original could learn of the copy's step, but not of one in the same batch, where a mask hides the rows. The copy cannot wait for that, since a deleted original looks like one that has yet to start.
+- A whole branch that adds a lent step together with a later one, or whose merged branches disagree on the author's last block. The branch then does not show which upload's rows it has. As in [L522](L522-upgrade-loses-unsent-rows.md),
+  a block with the row and a block without it, followed by another phone's equal change, give the same values. Only the projections of all blocks would tell them apart, and a whole branch is what a peer gets once those are gone. No attempt was built.

@@ -15,4 +15,4 @@ No rule can fix these open cases, because each has a correct program with the sa
 of a moving average after the last `step()`. A loop that clips its update in place before `synchronize()` makes the same write, and that
 one must be submitted. Raising an error would refuse it too.
 
-**The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart, and passes.
+**The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart of each of the four, and passes.

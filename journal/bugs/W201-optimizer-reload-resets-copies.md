@@ -21,4 +21,11 @@ progress since, and keeping it would undo that progress. So the lead, which no `
 `test_state_from_an_earlier_trainer_keeps_its_lead` is an expected failure.
 
 **The correct loop.** State from a run that ended with no lead, after which the swarm moved by the opposite amount, has the same values. Keeping the offset would undo the swarm's move. `tests/training/test_ambiguous_loops.py` has it, and passes.
-The pair has the same calls only while exported state does not name its weights. A hook could add them to the state that an open trainer's optimizer exports, which was not tried.
+The pair has the same calls only while exported state does not name its weights, which is always so for state from a run without a trainer.
+
+**A failed attempt.** A hook added the weights to the state that an open trainer's optimizer exports, and the next trainer moved the copies by the difference. The expected failure passed, but:
+
+- Each run that restored the same checkpoint submitted the lead again. Three runs without a gradient moved a weight from 1.27 to 1.38, 1.48 and 1.59, where it stays at 1.27 without the hook.
+- `torch.distributed.checkpoint.load` takes the exported state as its template, and so refused every earlier checkpoint with "Missing key". Only an entry in the state of a parameter survives `load_state_dict`, so the weights have no other place.
+
+It was not kept. The lead that is dropped was never saved as an update.

@@ -7,6 +7,8 @@ import numpy as np
 import pytest
 
 import pushsum
+from tests.training.test_replacement_accounting import SIZE, assert_submits, take_steps
+from tests.training.test_weight_copies import add_remote_update
 from tests.training.torch_support import nn, torch
 
 SETTINGS = pushsum.TrainerSettings(steps_per_update=1, min_update_interval_rounds=0)
@@ -45,6 +47,54 @@ def test_a_first_step_that_ends_at_initial_values_is_training(join_trainer, opti
             model["initialized"][...] = True
         trainer.step()
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx(optimum, abs=0.01)
+
+
+@pytest.mark.parametrize("later_offsets", [[], [0.01]])
+def test_a_solver_that_returns_to_earlier_weights_is_training(join_trainer, later_offsets):
+    """W11: `test_an_unmarked_copy_of_earlier_weights_is_not_training`. The optimum of its last batch is 1."""
+    trainer = join_trainer(module := nn.ParameterDict({"w": torch.ones(SIZE)}))
+    module.state_dict()
+    trainer.peer.submit_update({"w": np.full(SIZE, 2.0)}, update_id="remote")
+    trainer.synchronize()
+    take_steps(trainer, module, [0.01] * 3)
+    assert_submits(trainer, 0.03)
+    module["w"].data.copy_(torch.stack([torch.zeros(SIZE), torch.full((SIZE,), 2.0)]).mean(0))
+    take_steps(trainer, module, later_offsets)
+    assert trainer.synchronize()
+    assert trainer.mixed_estimate.tensors["w"].mean() == pytest.approx(1 + sum(later_offsets), abs=1e-3)
+
+
+def test_a_large_plain_update_counts(join_trainer):
+    """W11: `test_submit_update_refuses_a_diverged_update_by_default`. These values are counts of bytes."""
+    peer = join_trainer({"w": np.ones(4)}, trainer_class=pushsum.Trainer).peer
+    peer.submit_update({"w": np.full(4, 1e12)}, update_id="diverged")
+    assert peer.get_estimate().tensors["w"] == pytest.approx(1e12)
+
+
+def test_an_integer_buffer_may_differ_between_peers():
+    """W11: `test_constant_integer_buffers_are_compared`. Here it is the order in which a phone reads its data."""
+    constants = []
+    for permutation in ([0, 1], [1, 0]):
+        module = nn.Linear(2, 2)
+        module.register_buffer("permutation", torch.tensor(permutation))
+        constants.append(pushsum.TorchTrainer.compute_constants(module))
+    assert constants[0] == constants[1]
+
+
+@pytest.mark.parametrize("is_loaded", [False, True])
+@pytest.mark.parametrize("earlier_step_count", [0, 4])
+def test_a_pytorch_solver_whose_optimum_lacks_an_update_is_training(join_trainer, is_loaded, earlier_step_count):
+    """W20: `test_a_copy_that_the_trainer_cannot_reach_is_refused`."""
+    trainer = join_trainer(module := nn.ParameterDict({"w": torch.ones(2)}), settings=SETTINGS)
+    for index in range(earlier_step_count + 8):
+        if index == earlier_step_count:
+            add_remote_update(trainer, "remote")
+            trainer.synchronize()
+        solve_exactly(values := module["w"].detach().clone(), optimum := torch.tensor([1.125 + index / 8, 1]))
+        module.load_state_dict({"w": values}) if is_loaded else module["w"].data.copy_(values)
+        trainer.step()
+    assert trainer.synchronize()
+    assert trainer.mixed_estimate.tensors["w"] == pytest.approx(optimum.numpy(), abs=0.01)
 
 
 def test_a_solver_whose_optimum_lacks_another_peers_update_is_training(join_trainer):
