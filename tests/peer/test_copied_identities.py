@@ -43,3 +43,20 @@ def test_an_audit_does_not_list_the_former_id_of_a_running_peer_as_unreachable(s
     open_peer("new", seeds=[host.address]).wait_for_estimate()
     report = audit_swarm(load_credentials(swarm.enroll_device()), [host.address])
     assert (report.peer_count, report.unreachable, report.is_provisional) == (2, (), False)
+
+
+def test_an_audit_lists_no_id_of_a_directory_that_was_moved_twice(swarm, open_peer, tmp_path):
+    """W932."""
+    host, credentials = open_peer("host"), load_credentials(swarm.enroll_device())
+    open_phone_and_copy_it(open_peer, host, tmp_path)
+    with open_peer("new", seeds=[host.address]) as phone:
+        wait_until(lambda: phone.get_status().join_copy_count)
+    shutil.copytree(tmp_path / "new", tmp_path / "newest")
+    phone = open_peer("newest", seeds=[host.address])
+    wait_until(lambda: phone.get_status().join_copy_count)
+    report = audit_swarm(credentials, [host.address])
+    assert (report.peer_count, report.unreachable, report.is_provisional) == (2, (), False)
+    phone.leave()
+    wait_until(lambda: host.get_status().member_count == 1)
+    report = audit_swarm(credentials, [host.address])
+    assert (report.peer_count, report.unreachable, report.is_provisional) == (1, (), False)

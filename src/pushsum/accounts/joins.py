@@ -153,6 +153,13 @@ class JoinMap(Mapping[JoinId, Join]):
     def find_by_peer_id(self, peer_id: int) -> Join | None:
         return None if (join_id := self.find_join_id(peer_id)) is None else self[join_id]
 
+    def find_replaced_peer_ids(self, newer: "JoinMap") -> dict[int, JoinId]:
+        """Return the join id for each `Join.peer_id` that is another one in `newer`."""
+        known = self.select_ids(newer.ids)
+        peer_ids = known.rows[:, _PEER_ID]
+        is_replaced = (peer_ids > 0) & (peer_ids != newer.select_ids(known.ids).rows[:, _PEER_ID])
+        return dict(zip(peer_ids[is_replaced].tolist(), known.ids[is_replaced].tolist(), strict=True))
+
     def list_names(self) -> list[str]:
         """Return the distinct names, without the empty one."""
         names = self._view_names()

@@ -28,6 +28,8 @@ from pushsum.tensors.arithmetic import convert_to_estimate, scale_and_add
 from pushsum.tensors.schema import TensorSchema
 from pushsum.tensors.stripes import Stripe
 
+_MAX_FORMER_ID_COUNT = 256
+
 
 @dataclass(frozen=True, slots=True)
 class WitnessWait:
@@ -88,6 +90,8 @@ class ReplicaState:
     received_share_ids: tuple[int, ...] = ()
     # Whether the join was an entry of `join_id` when `peer_id` was replaced. That of a migrated directory is not.
     has_join_entry: bool = False
+    # By peer id, the joins of the last ids that `Join.peer_id` no longer has. Contacts may still have those ids.
+    former_join_ids: dict[int, JoinId] = field(default_factory=dict)
 
     @cached_property
     def stripes(self) -> tuple[Stripe, ...]:
@@ -101,8 +105,10 @@ class ReplicaState:
 
     def merge_joins(self, joins: Mapping[JoinId, Join]) -> None:
         totals, newer = self.join_totals, JoinMap.from_mapping(joins)
-        totals.count_joins(self.joins.select_ids(newer.ids), -1)
+        totals.count_joins(previous := self.joins.select_ids(newer.ids), -1)
         totals.count_joins(newer, 1)
+        if replaced := previous.find_replaced_peer_ids(newer):
+            self.former_join_ids = dict(list((self.former_join_ids | replaced).items())[-_MAX_FORMER_ID_COUNT:])
         self.joins = self.joins.replace_rows(newer)
 
     def start_generation(self, number: int, schema: TensorSchema, base: Array) -> None:

@@ -20,12 +20,18 @@ def build_running_report(node: ShareNode) -> JoinReport:
         *node.peers.list_partners(),
         *(each.contact for each in connections),
     )
+
+    def resolve_id(peer_id: int) -> int:
+        """An auditor knows only the first and the last id of a directory, and routes its requests by connected ids."""
+        is_connected = connections.get_by_peer_id(peer_id) is not None
+        return peer_id if is_connected else node.state.replica.former_join_ids.get(peer_id, peer_id)
+
     contacts = tuple(
         ContactReport(
-            format_peer_id(peer_id),
+            format_peer_id(resolve_id(peer_id)),
             address,
             connections.get_silence_s(peer_id),
-            node.peers.has_peer_left(peer_id),
+            node.peers.has_peer_left(resolve_id(peer_id)),
             connections.get_by_peer_id(peer_id) is not None,
         )
         for peer_id, address in {each.peer_id: each.address for each in known}.items()
