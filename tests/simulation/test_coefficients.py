@@ -75,3 +75,11 @@ def test_in_pairs_a_coefficient_may_be_any_fraction():
     assert reader.read_estimate(compute_estimate(reader, [1, 0.5, 1, 0.25]), "peer").find_certain() == 0b0101
     with pytest.raises(PromiseViolationError, match=r"item3 1\.25 times"):
         reader.read_estimate(compute_estimate(reader, [1, 0.5, 1, 1.25]), "peer")
+
+
+@pytest.mark.parametrize(("update_coefficient", "expected_missing"), [(1, 0b0000), (0.99, 0b0100)])
+def test_an_update_in_pairs_is_whole_while_its_authors_join_counts_in_part(update_coefficient, expected_missing):
+    reader = create_reader(is_pairs=True)
+    update_mass = update_coefficient * WEIGHTS[2] * reader.items[2].mass
+    estimate = compute_estimate(reader, [0.6, 1, 0, 0]) + update_mass / WEIGHTS[:2].sum()
+    assert reader.read_estimate(estimate, "peer").find_missing(0b0110) == expected_missing

@@ -230,6 +230,13 @@ class CoefficientReader:
         require(scale or not ratios.any(), "exactly once", f"{source} has mass without weight")
         coefficients = ratios / (scale or 1)
         self._check_range(coefficients, 1, source)
+        if self.has_join_markers:
+            # The divisor of the updates also has the part of each author's join that does not count.
+            is_update = kinds == Kind.UPDATE
+            authors = {self.items[index].client for index in np.flatnonzero(is_update & (levels > _MIN_LEVEL))}
+            is_author_join = (kinds == Kind.JOIN) & [each.client in authors for each in self.items]
+            missing_weight = (is_author_join * (1 - coefficients)) @ _list_weights(self.items)
+            coefficients = coefficients + is_update * ratios * missing_weight
         is_counted = (coefficients > 1 - _PAIRS_TOLERANCE) | (kinds == Kind.ADOPTION)
         return StripeReading(_to_set(is_counted), 1 / scale if scale else math.inf, levels)
 
