@@ -107,7 +107,9 @@ def run_seed(
         faults = FaultSchedule(swarm, step_fraction=rng.choice((0, 0, 0, 0, 0 if _holds_updates(swarm) else 0.5)))
     is_masked = swarm.config.settings.upload_mode == "masked" and mixing != "pairs"
     has_full_batches = has_steps and schedule_name is None and is_masked and rng.random() < 0.6
-    overrides += list_privacy_overrides(has_full_batches=has_full_batches)
+    overrides += list_privacy_overrides(0) if has_full_batches else []
+    # The survivors of a large swarm must publish their steps in the end, although they may be too few for a batch.
+    recovery_overrides = [] if has_full_batches else list_privacy_overrides(math.inf)
     faults.counts.update(steps=int(has_steps), size_thresholds=int(has_thresholds), full_batches=int(has_full_batches))
     faults.counts["slow_links"] += has_slow_links
     swarm.scheduler.log_event("swarm", "thresholds", {name: value for _, name, value in overrides})
@@ -123,12 +125,14 @@ def run_seed(
                 peer_count = rng.choice(SCHEDULES[schedule_name].peer_counts)
                 peer_count = min(peer_count, _MAX_SCHEDULED_TRAINER_COUNT) if has_steps else peer_count
                 _add_peers(swarm, peer_count, faults.counts)
-                SCHEDULES[schedule_name].run(swarm, faults)
+                with override_globals(recovery_overrides):
+                    SCHEDULES[schedule_name].run(swarm, faults)
             elif has_steps:
                 _run_training(swarm, faults, rng, fault_names, has_full_batches=has_full_batches)
             else:
                 _run_random_faults(swarm, faults, rng, fault_names)
-            _check_recovery_from_faults(swarm, faults)
+            with override_globals(recovery_overrides):
+                _check_recovery_from_faults(swarm, faults)
     except PromiseViolationError as violation:
         swarm.scheduler.log_event("VIOLATION", violation)
         if _is_caused_by_fork(swarm, faults, violation):

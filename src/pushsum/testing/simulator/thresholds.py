@@ -1,6 +1,5 @@
 """Lets a swarm of a few peers reach the rules that switch on with size, by lowering their thresholds."""
 
-import math
 import random
 from types import ModuleType
 
@@ -45,10 +44,6 @@ def draw_thresholds(rng: random.Random) -> list[Override]:
     return [(module, name, rng.choice(values)) for rule in rules for module, name, values in rule]
 
 
-def list_privacy_overrides(*, has_full_batches: bool) -> list[Override]:
-    """With `has_full_batches`, steps need one from `min_aggregation_count` members on, and first steps send no join.
-
-    Otherwise the number of members requires none, since the survivors of a large swarm must publish their steps.
-    """
-    member_count = 0 if has_full_batches else math.inf
+def list_privacy_overrides(member_count: float) -> list[Override]:
+    """Return the overrides with which steps need a full batch, and first steps send no join, from `member_count` on."""
     return [(module, "MIN_PRIVATE_MEMBER_COUNT", member_count) for module in (step_author, steps)]
