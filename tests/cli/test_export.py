@@ -66,6 +66,7 @@ def test_an_unreadable_metadata_source_is_refused(run_command, tmp_path, content
 def checkpoint_directory(request, tmp_path_factory):
     transformers, directory = pytest.importorskip("transformers"), tmp_path_factory.mktemp("checkpoint")
     from huggingface_hub import hf_hub_download
+    from huggingface_hub.utils import HfHubHTTPError, LocalEntryNotFoundError
 
     if request.param == "generated":
         config = transformers.BertConfig(vocab_size=50, hidden_size=12, num_hidden_layers=2, intermediate_size=24)
@@ -74,7 +75,7 @@ def checkpoint_directory(request, tmp_path_factory):
     for name in ("model.safetensors", "config.json"):
         try:
             (directory / name).symlink_to(hf_hub_download(CHECKPOINT_NAME, name))
-        except Exception as error:  # The hub's errors and those of its HTTP client have no common base class.
+        except (LocalEntryNotFoundError, HfHubHTTPError) as error:  # The hub is unreachable, or refuses the file.
             pytest.skip(f"cannot download {name} of {CHECKPOINT_NAME}: {error!r}")
     return directory
 

@@ -4,6 +4,7 @@ import random
 import socket
 import time
 
+import psutil
 import pytest
 
 from pushsum.base.hosts import join_address
@@ -121,16 +122,28 @@ async def test_failed_dials_are_reported_without_a_refusal(open_endpoint):
             assert expected_failure in event.failure
 
 
+def count_sockets(local_port):
+    return sum(bool(each.laddr) and each.laddr.port == local_port for each in psutil.net_connections("tcp"))
+
+
 @run_async
 async def test_source_port_of_a_dial_can_be_listened_on(open_endpoint):
     """The kernel can give a dial's port to another program's connection too, which then blocks that one port."""
     address, listened_count = (await open_endpoint()).address, 0
-    for _ in range(16):
+    while listened_count < 4:
         tcp_socket, _ = await connect_socket(address)
-        with tcp_socket, contextlib.suppress(OSError), await open_listener(*tcp_socket.getsockname()) as listener:
-            assert listener.getsockname() == tcp_socket.getsockname()
+        with tcp_socket:
+            host, port = tcp_socket.getsockname()
+            if count_sockets(port) > 1:
+                continue
+            try:
+                listener = await open_listener(host, port)
+            except OSError:
+                assert count_sockets(port) > 1
+                continue
+            with listener:
+                assert listener.getsockname() == (host, port)
             listened_count += 1
-    assert listened_count >= 8
 
 
 @run_async
