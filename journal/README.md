@@ -45,6 +45,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Sparse rows checked](sparse-rows-checked.md) | Should `step_rows=sparse` be the default, and what do sizes and low bits reveal? |
 | | [Step compression](step-compression.md) | How small can a masked step be? |
 | | [Thread delays](thread-delays.md) | How are races in tests on real peers found? |
+| | [Small sums](small-sums.md) | Which sums can a peer subtract, and which leaks does averaging force? |
 | | [Tight modulus](tight-modulus.md) | How is a masked sum sized, and a wrap repaired? |
 | | [Wake slots](wake-slots.md) | How do short jobs fill their batches? |
 | | [Watching and naming](watching-the-model-and-naming-devices.md) | How does the operator keep the best model, and name a device? |

@@ -188,7 +188,6 @@ def test_a_stripe_that_one_member_changes_goes_up_in_a_full_batch():
     wait_for_agreement(swarm)
 
 
-@expect_failure("an aggregator counts its own step in a full batch")
 def test_an_aggregator_does_not_count_its_own_step_while_enough_others_train():
     swarm, members = create_trainers(has_budget=True)
     submit_steps(swarm, NAMES)

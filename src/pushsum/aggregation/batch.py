@@ -21,6 +21,7 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.accounts.sums import Lane, Sum, SumHeader, decode_mass
+from pushsum.aggregation.plan import choose_min_count
 from pushsum.aggregation.stragglers import StragglerWatch
 from pushsum.aggregation.uploader import PUBLIC_SEED
 from pushsum.base.contacts import Contact
@@ -189,7 +190,7 @@ class BatchTask:
     def _needs_members(self, pending: Sequence[Call[CallBody]]) -> bool:
         """Return whether the batch can be full with the callees of `pending`, but not without them."""
         count = self._count_other_updates(pending)
-        return count < self._min_count <= count + len(pending)
+        return count < choose_min_count(self._min_count, count + len(pending)) <= count + len(pending)
 
     @property
     def _min_count(self) -> int:
@@ -246,8 +247,9 @@ class BatchTask:
         if settings.small_batch_policy == "hold" and self._collection.kind.needs_full_batch:
             # The others would refuse their MassRequest, and each refusal can cost the batch an attempt.
             ring = _select_hidden_members(ring, settings.min_aggregation_count)
-        is_small = sum(reply.has_update for _, reply in ring) < settings.min_aggregation_count
-        if self._collection.kind.needs_full_batch and is_small:
+        updates = [reply for _, reply in ring if reply.has_update]
+        is_small = self._collection.kind.needs_full_batch and len(updates) < settings.min_aggregation_count
+        if is_small or (len(updates) < self._collection.min_update_count and all(each.may_wait for each in updates)):
             ring = [member for member in ring if not member[1].has_update]
         if settings.upload_mode != "masked" or len(ring) < 2:
             return ring, None

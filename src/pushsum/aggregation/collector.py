@@ -16,6 +16,7 @@ from pushsum.aggregation.author_history import AuthorHistory
 from pushsum.aggregation.drafts import BlockDraft, OpenCollection
 from pushsum.aggregation.offer_groups import group_offers
 from pushsum.aggregation.plan import count_holders, plan_batches, separate_slow_offers, split_evenly
+from pushsum.aggregation.small_batches import SmallBatchWait
 from pushsum.aggregation.tasks import SumTask, Tasks
 from pushsum.base.contacts import Contact
 from pushsum.roster.context import Context
@@ -75,6 +76,7 @@ class Collector:
         self._drafts: list[BlockDraft] = []
         self._history = AuthorHistory(context.clock)
         self._offered_at = self._started_at = -math.inf
+        self._wait = SmallBatchWait(context.clock)
         # The time and the number of pending offers at the last check, and whether their burst had passed.
         self._burst_sample = -math.inf, 0, False
         # The offers were last found too few at this time, and none has arrived since.
@@ -146,13 +148,12 @@ class Collector:
         if is_draining and not any(each.is_slow for each in self._drafts):
             return
         first_at = self._find_first_offer_time()
-        waited_at = first_at + clock.period_s
         if not is_alone and not (self._is_round_due(first_at) and clock.is_due(self._recheck_at)):
             return
         self._remove_expired_offers()
         omits_slow = is_draining or self._is_full(is_slow=True)
         offers = [each.offer for each in self._pending.values() if not (omits_slow and each.offer.is_slow)]
-        if clock.now < waited_at and self._may_get_more_updates(offers):
+        if clock.now < (waited_at := self._compute_wait_end(offers, first_at)):
             self._recheck_at = waited_at
         else:
             self._recheck_at = clock.now + clock.period_s
@@ -264,17 +265,24 @@ class Collector:
     def _count_expected_authors(self) -> int:
         return self._context.state.join_totals.member_count
 
+    def _count_fast_authors(self) -> int:
+        return self._count_expected_authors()
+
     def _split_offers(self, kind: UploadKind, offers: Sequence[EntryOffer], min_count: int) -> list[list[EntryOffer]]:
         """Return the offers of each collection to start."""
         return list(separate_slow_offers(offers, min_count))
 
     def _may_get_more_updates(self, offers: Sequence[EntryOffer]) -> bool:
         """Return whether `offers` have too few updates to hide each other, and none of their authors is stopping."""
-        settings = self._context.settings
-        is_small = 0 < sum(each.has_update for each in offers) < settings.min_aggregation_count
-        is_small = is_small and settings.min_aggregation_count <= self._count_expected_authors()
-        is_urgent = any(each.is_stopping for each in offers)
-        return self._context.has_masked_batches and is_small and not is_urgent
+        counts = self._min_count, self._count_expected_authors(), self._count_fast_authors()
+        return self._wait.may_get_more_updates(offers, *counts)
+
+    def _compute_wait_end(self, offers: Sequence[EntryOffer], first_at: float) -> float:
+        if not self._may_get_more_updates(offers):
+            return -math.inf
+        is_full = sum(each.has_update and each.kind.needs_full_batch for each in offers) == self._min_count
+        has_draft = any(not each.is_slow and len(each.author_ids) >= self._min_count for each in self._drafts)
+        return self._wait.compute_end(first_at, self._offered_at, is_just_full=is_full, has_full_draft=has_draft)
 
     def _get_version(self) -> object:
         """Return the same object for as long as `_is_outdated` has the same results."""
@@ -351,6 +359,7 @@ class Collector:
         collection = replace(collection, collector_id=self._collector_id)
         draft = BlockDraft(collection, kind, any(each.is_slow for each in offers), context.clock.now)
         self._drafts.append(draft)
+        self._wait.record_draft(offers, self._min_count)
         self._started_at = context.clock.now
         return draft
 
@@ -371,7 +380,8 @@ class Collector:
         offers, self._burst_sample = self._select_additions(draft), (-math.inf, 0, False)
         if is_last:
             offers = self._withhold_reserve(offers) if draft.has_reserve else offers
-            is_full = (sum(each.has_update for each in offers) or len(offers)) >= min_count
+            count = sum(each.has_update for each in offers) or len(offers)
+            is_full = count >= min_count + draft.offer_kind.needs_full_batch
             for part in filter(None, separate_slow_offers(offers, self._min_count) if is_full else ()):
                 self._start_collection(draft, part)
             if not is_full or self._context.clock.is_due(draft.closes_at):
@@ -404,6 +414,9 @@ class Collector:
         draft.author_ids &= {offer.author.peer_id for each in draft.running for offer in each.offers}
         self._has_new_block = True
         author_count = sum(len(each.offers) for each in draft.finished)
+        if sum(offer.has_update for each in draft.finished for offer in each.offers) >= self._min_count > 0:
+            self._wait.record_full_block()
+            self._recheck_at = -math.inf
         if not draft.total.manifest or not self._is_small(author_count):
             self._paced_until.pop((draft.offer_kind, draft.is_slow), None)
         return draft.take_block()
@@ -438,6 +451,8 @@ class Collector:
         elif self._may_drop_slow(offers) and not any(map(self._history.is_slowest, offers)):
             collection = replace(collection, straggler_timeout_s=_SLOW_TIMEOUTS * context.connections.timeouts.base_s)
         collection = replace(collection, keeps_live_members=self._keeps_live_members(draft, offers))
+        if self._min_count and sum(each.has_update for each in offers) >= 2 * self._batch_size:
+            collection = replace(collection, min_update_count=min(self._min_count + 1, self._batch_size))
         task: SumTask
         if epochs is None or epochs.try_bypass_epoch(offers):
             batches = self._plan_batches(draft, offers)

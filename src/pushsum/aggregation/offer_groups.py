@@ -6,6 +6,7 @@ from itertools import groupby
 from operator import attrgetter
 
 from pushsum.accounts.sums import Lane
+from pushsum.aggregation.plan import choose_min_count
 from pushsum.wire.messages.collections import UploadKind
 from pushsum.wire.messages.offers import EntryOffer
 
@@ -50,8 +51,9 @@ def _group_by_kind(offers: Sequence[EntryOffer], min_count: int) -> dict[UploadK
         others[:] = [each for each in others if each.is_slow]
     if retries:
         others = groups.setdefault(UploadKind(retries[0].kind.lane, needs_full_batch=True), [])
-        count = max(0, min_count - len(retries))
-        count = len(others) if len(others) - count < min_count else count
+        full_count = choose_min_count(min_count, len(retries) + len(others))
+        count = max(0, full_count - len(retries))
+        count = len(others) if len(others) - count < full_count else count
         doubted_ids = tuple(sorted({key for each in retries for key in each.kind.doubted_ids}))
         kind = replace(
             retries[0].kind, doubted_ids=doubted_ids, is_replacement=any(each.kind.is_replacement for each in retries)

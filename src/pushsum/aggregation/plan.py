@@ -16,25 +16,34 @@ from pushsum.wire.messages.trees import BatchPlan
 T = TypeVar("T")
 # A peer that adds this many sums has one of them itself, and receives the others over one link.
 FAN_IN = 4
-# A batch has this many members above `min_aggregation_count`, so that a member that fails exposes nobody.
+# A batch has this many members above `min_aggregation_count`: its aggregator, and one that may fail.
 SPARE_MEMBER_COUNT = 2
 # Push-sum among 2, 4 and 8 holders sends 2, 8 and 24 stripes. From these batch counts, that is under 5% of all bytes.
 _MIN_BATCH_COUNTS = (2, 16, 48)
 # With fewer batches, all stripes usually have the same ones, and some stripe would have too few assigned aggregators.
 _MIN_ASSIGNED_BATCH_COUNT = 5
+# Rounding steps grow with the swarm, until the plain update of a light author is mere noise, which hides no other.
+# From this many batches, an author is light if the median weight is this many times its own.
+_MIN_WEIGHED_BATCH_COUNT, _LIGHT_WEIGHT_RATIO = 8, 4
 
 
 def split_evenly(items: Sequence[T], count: int) -> list[tuple[T, ...]]:
     return [tuple(items[len(items) * index // count : len(items) * (index + 1) // count]) for index in range(count)]
 
 
+def choose_min_count(min_count: int, available_count: int) -> int:
+    """Return how many of `available_count` updates a sum needs. Each of its authors can subtract its own from it."""
+    return min_count + (0 < min_count < available_count)
+
+
 def separate_slow_offers(offers: Sequence[EntryOffer], min_count: int) -> tuple[list[EntryOffer], list[EntryOffer]]:
-    """Return the offers of a fast and of a slow collection. Neither has fewer than `min_count` updates if avoidable."""
+    """Return the offers of a fast and of a slow collection. Both have over `min_count` updates, if possible."""
     fast, slow = [each for each in offers if not each.is_slow], [each for each in offers if each.is_slow]
     fast.sort(key=lambda each: not each.has_update)
     fast_count, slow_count = (sum(each.has_update for each in group) for group in (fast, slow))
     if not slow_count or fast_count + slow_count < min_count:
         return fast, slow
+    min_count = choose_min_count(min_count, fast_count + slow_count)
     borrowed_count = max(0, min_count - slow_count)
     if fast_count - borrowed_count < min_count:
         borrowed_count = fast_count
@@ -65,7 +74,7 @@ def plan_batches(
         count = max(1, len(part) // batch_size)
         capable = (each for each in part if each.capability >= Capability.BUDGETED)
         assigned_count = sum(_is_assigned(each, stripe_count) for each in capable) if is_assigned else count
-        return split_evenly(part, assigned_count if count / 2 < assigned_count < count else count)
+        return _split_by_weight(part, assigned_count if count / 2 < assigned_count < count else count, batch_size)
 
     if len(others) < batch_size:
         groups = split_batches(updates)
@@ -86,6 +95,16 @@ def plan_batches(
         )
         for index, group in enumerate(members)
     ]
+
+
+def _split_by_weight(offers: Sequence[EntryOffer], count: int, batch_size: int) -> list[tuple[EntryOffer, ...]]:
+    """Return up to `count` runs of `offers`. If they are many, light authors do not count towards `batch_size`."""
+    if count < _MIN_WEIGHED_BATCH_COUNT:
+        return split_evenly(offers, count)
+    min_units = sorted(each.divisor_units for each in offers)[len(offers) // 2] // _LIGHT_WEIGHT_RATIO
+    indexes = [index for index, each in enumerate(offers) if each.divisor_units >= min_units]
+    starts = [each[0] for each in split_evenly(indexes, min(count, len(indexes) // batch_size))]
+    return [tuple(offers[start:stop]) for start, stop in itertools.pairwise([0, *starts[1:], len(offers)])]
 
 
 def _shift_aggregators(members: list[list[EntryOffer]], aggregators: dict[int, EntryOffer]) -> None:

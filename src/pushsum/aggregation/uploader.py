@@ -10,6 +10,7 @@ import hashlib
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 
+from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.sums import Lane, SumHeader, Term, create_zero_mass
 from pushsum.base.arrays import Float64Array
 from pushsum.codec.exact import encode_exact
@@ -28,6 +29,8 @@ from pushsum.wire.messages.shares import CallBody
 _REFINEMENT_ROUNDS = 30
 # The first member of a batch subtracts the mask of this seed, which the aggregator knows.
 PUBLIC_SEED = b"pushsum public mask"
+# Unreachable members could otherwise keep a batch below `Collection.min_update_count` for good.
+_MAX_DECLINED_INVITATION_COUNT = 6
 # A member has one upload at a time for each lane, and one more that it has lent.
 _Queue = tuple[Lane, bool]
 
@@ -73,6 +76,14 @@ class Uploader:
         self._sent: dict[_Queue, tuple[MaskPlan, MaskedUpload, float]] = {}
         # The `collector_id` and the `sequence_number` of each queue's last invitation.
         self._latest: dict[_Queue, tuple[int, int]] = {}
+        # By lane, the manifest of the last invitation, and how many earlier ones have had any of its entries.
+        self._invited: dict[Lane, tuple[Manifest, int]] = {}
+        # By lane, that of the last masked upload of an update.
+        self._uploaded: dict[Lane, Manifest] = {}
+
+    def is_retry(self, lane: Lane, manifest: Manifest) -> bool:
+        """Return whether this run has sent an update in `manifest` to a batch, whose sum a peer may know."""
+        return lane in self._uploaded and self._uploaded[lane].overlaps(manifest)
 
     def remove_expired_uploads(self) -> None:
         self._sent = {queue: each for queue, each in self._sent.items() if self._context.clock.now < each[2]}
@@ -93,8 +104,13 @@ class Uploader:
         mass = upload.integers or convert_to_fixed_point(upload.mass, Segments(bounds))
         extent = upload.extent or measure_extent(mass, bounds)
         self._promised[_get_queue(collection)] = collection, replace(upload, mass=create_zero_mass(), terms=()), mass
-        public_key = self._get_keys().public_key
-        request.send_reply(MemberReply(upload.header, upload.has_update, public_key, extent, upload.updated_segments))
+        manifest, count = self._invited.get(collection.kind.lane, (Manifest(), 0))
+        count = count + 1 if manifest.overlaps(upload.header.manifest) else 0
+        self._invited[collection.kind.lane] = upload.header.manifest, count
+        reply = MemberReply(
+            upload.header, upload.has_update, self._get_keys().public_key, extent, upload.updated_segments
+        )
+        request.send_reply(replace(reply, may_wait=count < _MAX_DECLINED_INVITATION_COUNT))
 
     def handle_mass_request(self, request: Request[CallBody], body: MassRequest) -> bool:
         """Answer `request`, and return whether the answer is an upload."""
@@ -126,6 +142,10 @@ class Uploader:
         request.send_reply(Confirmation(), [data])
         context.counters.update(["uploads", "shares_sent"])
         context.counters["aggregated_uploads"] += upload.has_update and is_hidden
+        if upload.has_update and body.masks is not None:
+            context.counters["repeated_uploads"] += lane is Lane.STEP and self.is_retry(lane, upload.header.manifest)
+            context.counters["minimal_batch_uploads"] += body.update_count == context.settings.min_aggregation_count
+            self._uploaded[lane] = upload.header.manifest
         if upload.has_update and not is_hidden and context.settings.upload_mode == "masked" and context.connections:
             context.counters["exposed_uploads"] += 1
             upload.record_exposure()

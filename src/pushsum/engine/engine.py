@@ -558,7 +558,7 @@ class Engine:
             if (due := take_offer(offerer)) is None:
                 continue
             for offer in self._mixer.list_offers(due, offerer, is_slow=self.is_slow) if self._mixer else [due]:
-                self._offers.route_offer(offer, 0)
+                self._offers.route_own_offer(offer)
                 self._advance_ownership(stripe, situation)
 
     def _write_record(self, record: ReplicaRecord, must_sync: bool) -> None:

@@ -44,6 +44,15 @@ class OfferRouter:
         if self._context.rng.random() * _UPLOADS_PER_POSITION * len(self._stripes) < 1:
             self.position = self._context.rng.getrandbits(_POSITION_BIT_COUNT)
 
+    def route_own_offer(self, offer: EntryOffer) -> None:
+        """Move a retry to a random batch. In its usual one, the same peers would see nearly the same sum again."""
+        if self._stripes[offer.stripe_index].uploader.is_retry(offer.kind.lane, offer.manifest):
+            # The remainder selects the stripe that this peer aggregates.
+            count = len(self._stripes)
+            position = self._context.rng.randrange((1 << _POSITION_BIT_COUNT) // count) * count + offer.position % count
+            offer = replace(offer, position=position)
+        self.route_offer(offer, 0)
+
     def handle_list(self, sender: Connection, message: OfferList) -> bool:
         """Route the offers of `message`, and return whether `send_offers` is all that must follow now.
 

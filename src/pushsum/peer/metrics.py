@@ -82,6 +82,7 @@ _DESCRIPTIONS = {
     "relay_count": "Connections between other peers that this peer relays.",
     "relayed_connection_count": "Open connections that go through a relay.",
     "remainders_sealed": "Rounding remainders that were large enough to be sent by themselves.",
+    "minimal_batch_uploads": "Uploads in a sum of just min_aggregation_count, whose authors see one update fewer.",
     "repeated_uploads": "Uploads with an update that had been sent before.",
     "revocation_list_number": "The newest revocation list that the peer has.",
     "rollback_count": "Times that the data directory turned out to be an old copy.",

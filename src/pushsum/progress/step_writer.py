@@ -298,6 +298,9 @@ class StepWriter(Collector):
     def _count_expected_authors(self) -> int:
         return self._trainers.compute_totals().count
 
+    def _count_fast_authors(self) -> int:
+        return self._count_fast_trainers()
+
     def _get_version(self) -> object:
         return ref(self._replica.progress)
 
@@ -357,7 +360,7 @@ class StepWriter(Collector):
         """Return the offers of a fast and of a slow collection. With `is_last_chance`, the second needs no loan."""
         clock, (fast, slow) = self._context.clock, separate_slow_offers(offers, 0)
         slow_count = sum(each.has_update for each in slow) or len(slow) * kind.needs_full_batch
-        if not 0 < slow_count < self._min_count:
+        if not 0 < slow_count <= self._min_count:
             return fast, slow
         # A step that needs no full batch cannot wait for the next loan, since it is exposed if training ends.
         is_early = kind.needs_full_batch and clock.now < self._lent_at + _LOAN_INTERVAL_ROUNDS * clock.period_s
@@ -374,7 +377,7 @@ class StepWriter(Collector):
         if len(candidates) < needed_count or self._has_loan:
             return []
         count = min(needed_count + _SPARE_LENDER_COUNT, len(candidates))
-        if len(fast) - count >= context.settings.min_aggregation_count:
+        if len(fast) - count > context.settings.min_aggregation_count:
             return context.rng.sample(candidates, count)
         return candidates if len(candidates) == len(fast) else []
 

@@ -24,6 +24,8 @@ class MemberReply:
     extent: bytes
     # From `grid.find_updated_segments`, or empty.
     updated_segments: bytes = b""
+    # False once so many batches have failed for these entries that `Collection.min_update_count` no longer applies.
+    may_wait: bool = True
 
     def check_invariants(self) -> None:
         check_public_key(self.public_key)
