@@ -144,10 +144,10 @@ def create_fleet_with_slow_link(monkeypatch, peer_count, *, as_step):
 
 
 def test_a_member_on_a_slow_link_holds_no_trainer_and_only_the_steps_that_hide_it(monkeypatch):
-    swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 8, as_step=True)
     steps = [get_node(swarm, name).engine.steps for name in names]
     assert swarm.run_rounds(
-        4, lambda: all(each.find_released_index(1) == 1 for each in steps) and count_published(swarm, names) == 3
+        4, lambda: all(each.find_released_index(1) == 1 for each in steps) and count_published(swarm, names) == 4
     )
     assert sum_counter(swarm, "stragglers_dropped") == 1
     assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
