@@ -50,3 +50,13 @@ def test_a_prompt_download_restores_the_replacement_at_the_first_review(sources)
     count_replacements(sources, 12)
     sources.record_download(sources.review_interval_s)
     assert count_replacements(sources, 2) == 2
+
+
+def test_silent_sources_raise_the_wait_only_to_a_limit(sources):
+    assert count_replacements(sources, 200, max_count=10) == 10
+
+
+def test_a_download_that_is_not_prompt_still_shortens_a_longer_wait(sources):
+    count_replacements(sources, 100)
+    sources.record_download(3 * sources.review_interval_s)
+    assert count_replacements(sources, 8) == 1

@@ -135,6 +135,20 @@ def test_a_returning_peer_leaves_a_slow_source_which_remembers_that_it_is_slow(i
     assert list_leaves(swarm) == []
 
 
+def test_a_saved_limit_ends_although_each_run_is_short(idle_swarm):
+    swarm = idle_swarm
+    set_link(swarm, "d", 300)
+    for name in "xyz":
+        catch_up(swarm, name, 3)
+    assert list_leaves(swarm) == ["d"]
+    set_link(swarm, "d", 1)
+    for _ in range(10):
+        swarm.devices["d"].close()
+        swarm.devices["d"].start()
+        swarm.run_rounds(10)
+    assert list_leaves(swarm) == []
+
+
 def test_no_peer_takes_its_share_of_a_busy_link_for_a_slow_link():
     swarm = create_swarm(ConvergenceConfig(48, 2 * PARAMETER_COUNT, warmup_rounds=8))
     for name in swarm.devices:

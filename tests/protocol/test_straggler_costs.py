@@ -158,6 +158,17 @@ def test_a_step_that_no_other_hides_stays_saved_until_training_resumes(held_step
     assert (sum_counter(swarm, "exposed_uploads"), sum_counter(swarm, "stale_steps_dropped")) == (0, 0)
 
 
+def test_slow_and_fast_steps_share_a_batch_while_vanished_trainers_still_count(held_steps, monkeypatch):
+    swarm, names = create_fleet(9)
+    slow, fast, vanished = names[:2], names[2:4], names[4:]
+    classify_as_slow(monkeypatch, swarm, slow)
+    for name in vanished:
+        swarm.devices[name].call(lambda core, now: core.node.engine.steps.announce_training(1.0))
+    for name in (*slow, *fast, *fast):
+        submit_ones(swarm, name, as_step=True)
+    assert swarm.run_rounds(2, lambda: are_published(swarm, [*slow, *fast]))
+
+
 def test_a_slow_step_is_published_although_no_trainer_can_lend(held_steps, monkeypatch):
     swarm, (slow, *fast) = create_fleet(10)
     classify_as_slow(monkeypatch, swarm, [slow])

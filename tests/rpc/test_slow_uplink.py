@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.protocol.faults import expect_failure
+from pushsum.wire.messages.calls import CallRelease
 from tests.rpc.simulated_network import Network
 
 FAST_BITS_PER_S, SLOW_BITS_PER_S = 20e6, 256e3
@@ -28,7 +28,7 @@ def download_payloads(network, size_bytes):
         network.run_for(1)
 
 
-@pytest.mark.parametrize("size_bytes", [40_000, pytest.param(28_000, marks=expect_failure("H772: it is inline"))])
+@pytest.mark.parametrize("size_bytes", [40_000, 28_000])
 def test_replies_on_a_slow_uplink_give_it_a_limit(size_bytes):
     network = AsymmetricNetwork()
     download_payloads(network, 500_000)
@@ -37,3 +37,20 @@ def test_replies_on_a_slow_uplink_give_it_a_limit(size_bytes):
     for _ in range(2):
         download_payloads(network, size_bytes)
     assert network.peers[0].calls.upload_meter.limit is not None
+    network.uplink_bits_per_s = FAST_BITS_PER_S
+    download_payloads(network, size_bytes)
+    assert network.peers[0].calls.upload_meter.limit is None
+
+
+def test_a_fast_inline_reply_needs_no_report():
+    network = AsymmetricNetwork()
+    download_payloads(network, 28_000)
+    assert not any(isinstance(each, CallRelease) for each in network.sent_messages)
+
+
+def test_callers_on_slow_links_give_their_callee_no_limit():
+    network = Network(bits_per_s=SLOW_BITS_PER_S)
+    for _ in range(3):
+        download_payloads(network, 28_000)
+    assert any(isinstance(each, CallRelease) for each in network.sent_messages)
+    assert network.peers[0].calls.upload_meter.limit is None

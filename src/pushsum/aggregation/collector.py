@@ -91,11 +91,10 @@ class Collector:
     def is_collecting(self) -> bool:
         return bool(self._drafts)
 
-    @property
-    def is_awaiting_updates(self) -> bool:
-        """Whether its offers wait for others that would hide them. Their draft opens within two rounds."""
+    def is_awaiting_updates(self, since: float) -> bool:
+        """Return whether offers have waited since `since` for others to hide them. That ends within two rounds."""
         clock, pending = self._context.clock, list(self._pending.values())
-        is_recent = bool(pending) and clock.now < pending[0].first_at + 2 * clock.period_s
+        is_recent = bool(pending) and clock.now - 2 * clock.period_s < pending[0].first_at <= since
         return is_recent and not self._drafts and self._may_get_more_updates([each.offer for each in pending])
 
     @property

@@ -18,6 +18,15 @@ _WAIT_FRACTION = 0.5
 _MIN_WAIT_ROUNDS, _MIN_SLOW_WAIT_ROUNDS = 2.75, 0.1
 
 
+class _FinishedTask:
+    """Stands in for a task whose sum is in the draft's total. The task itself has several stripes of float64."""
+
+    result = None
+
+    def cancel(self) -> None:
+        pass
+
+
 @dataclass(frozen=True, slots=True)
 class OpenCollection:
     collection: Collection
@@ -65,7 +74,7 @@ class BlockDraft:
         if result.manifest.overlaps(self.total.manifest):
             return False
         self.total = self.total + result if self.finished else result
-        self.finished.append(collection)
+        self.finished.append(replace(collection, task=_FinishedTask()))
         if result.manifest and any(each.is_stopping for each in collection.offers):
             self.write_at = min(self.write_at, clock.now + clock.period_s / 2)
         elif self.total.manifest and _count_offers(self.finished) > _count_offers(self.running):

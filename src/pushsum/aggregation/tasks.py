@@ -12,7 +12,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 from typing import Protocol
 
-from pushsum.accounts.sums import Sum, decode_mass, encode_mass
+from pushsum.accounts.sums import Lane, Sum, create_zero_mass, decode_mass, encode_mass
 from pushsum.aggregation.batch import BatchTask
 from pushsum.aggregation.plan import plan_children
 from pushsum.aggregation.stragglers import StragglerWatch, count_levels
@@ -80,7 +80,10 @@ def _add_reply(context: Context, total: Sum, call: Call[CallBody], bounds: Bound
 
 def _send_sum(context: Context, request: Request[CallBody], total: Sum, collection: Collection) -> None:
     mass, projection = total.mass, collection.kind.projection
-    if projection is not None and len(mass) and request.sender.peer_id != context.contact.peer_id:
+    if collection.kind.lane is Lane.SHARED_MODEL:
+        # It is all zeros, which each level would expand to a stripe of float64.
+        mass = create_zero_mass()
+    elif projection is not None and len(mass) and request.sender.peer_id != context.contact.peer_id:
         projector = get_projector(context.state.schema, context.state.stripes[collection.stripe_index], projection)
         mass = projector.round_partial_sum(mass, context.rng)
     context.counters["shares_sent"] += 1

@@ -128,6 +128,8 @@ class Ownership:
         self._late_collected_at = -math.inf
         self._transfer: Call[CallBody] | None = None
         self._transfer_at = self._stalled_at = -math.inf
+        # Since when there has been a successor. Only steps that were offered before that postpone the transfer.
+        self._transfer_due_at = math.inf
         # When the next heartbeat is due, and how many in a row have had no new block.
         self._heartbeat_at, self._repeat_count = -math.inf, 0
         # The last neighbor that has not answered a transfer in time, and until when it is no successor.
@@ -216,7 +218,8 @@ class Ownership:
         is_urgent = successor is not None and situation.capability <= Capability.SLOW < successor.capability
         is_urgent |= situation.capability is Capability.UNAVAILABLE
         is_urgent |= relief is not None and all(each.is_mostly_pending for each in term.collectors)
-        if successor and not (relief or is_urgent) and term.step_writer.is_awaiting_updates:
+        self._transfer_due_at = min(self._transfer_due_at, self._context.clock.now) if successor else math.inf
+        if successor and not (relief or is_urgent) and term.step_writer.is_awaiting_updates(self._transfer_due_at):
             # A successor would start that wait again.
             successor = None
         if successor is not None and (is_urgent or not any(each.is_collecting for each in term.collectors)):

@@ -21,7 +21,10 @@ _LEAF_PAYLOAD_ROUNDS = 0.025
 _SLOW_MODEL_ROUNDS = 0.5
 # A leaf may have no transfer that would show a faster link, so a limit that none has confirmed for this long ends.
 _LIMIT_RETENTION_ROUNDS = 60
-_SAVE_INTERVAL_ROUNDS = 12
+# Requests wait behind a slow upload, so downloads seem to become fast when it ends. It keeps its limit for this long.
+_CONFIRMATION_ROUNDS = 3
+# The age of a limit is saved at intervals that double between these, so that short runs add to it too.
+_MIN_SAVE_INTERVAL_ROUNDS, _MAX_SAVE_INTERVAL_ROUNDS = 1, 12
 
 
 class Pace:
@@ -38,6 +41,7 @@ class Pace:
                 meter.restore_limit(limit.bytes_per_s, limit.payload_size_bytes, confirmed_at)
         # What the disk should hold, and when that was computed.
         self.saved_link, self._saved_at = saved, self._clock.now
+        self._save_interval_rounds = _MIN_SAVE_INTERVAL_ROUNDS
         # The time that the slower direction needs for one payload, or 0 if neither has a limit.
         self._payload_rounds = self._compute_payload_rounds()
 
@@ -72,7 +76,8 @@ class Pace:
     def _update_link(self) -> None:
         clock, upload, download = self._clock, *self._meters
         # A link whose downloads have become fast is probably another network.
-        if self.saved_link.download is not None and download.limit is None:
+        is_confirmed = clock.now < upload.confirmed_at + _CONFIRMATION_ROUNDS * clock.period_s
+        if self.saved_link.download is not None and download.limit is None and not is_confirmed:
             upload.remove_limit()
         for meter in self._meters:
             if meter.limit and clock.now > meter.confirmed_at + _LIMIT_RETENTION_ROUNDS * clock.period_s:
@@ -80,7 +85,8 @@ class Pace:
         previous = self.is_leaf, self.is_slow, self.saved_link.upload is None, self.saved_link.download is None
         self._payload_rounds = self._compute_payload_rounds()
         has_changed = previous != (self.is_leaf, self.is_slow, upload.limit is None, download.limit is None)
-        if has_changed or clock.now > self._saved_at + _SAVE_INTERVAL_ROUNDS * clock.period_s:
+        if has_changed or clock.now > self._saved_at + self._save_interval_rounds * clock.period_s:
+            self._save_interval_rounds = min(2 * self._save_interval_rounds, _MAX_SAVE_INTERVAL_ROUNDS)
             self.saved_link, self._saved_at = SavedLink(*map(self._build_limit, self._meters)), clock.now
 
     def _compute_payload_rounds(self) -> float:

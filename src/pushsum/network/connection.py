@@ -99,6 +99,8 @@ class TlsConnection:
         self._remote_port = 0
         self._reserved_size_bytes = 0
         self._next_progress_time = 0.0
+        # The first input since the last plaintext. On a very slow link, one TLS record can take a whole timeout.
+        self._undecrypted_since = math.inf
         self._is_closing = self._is_finished = self._has_failed = self._is_reported = False
 
     def dial(self, address: str, source_port: int, own_hosts: Container[str]) -> None:
@@ -233,16 +235,18 @@ class TlsConnection:
         view = memoryview(data)
         # The server of a punch or tunnel may have queued frames, and no TLS output with which to send them.
         was_opening = self.connection_id > 0 and self.remote_name is None
+        now = self._link.loop.time()
+        if self.remote_name is not None:
+            self._undecrypted_since = min(self._undecrypted_since, now)
         for offset in range(0, len(view), _RECORD_SIZE_BYTES):
             if self._has_failed or self._is_finished or (self._is_closing and self.remote_name is not None):
                 return
             self._incoming.write(view[offset : offset + _RECORD_SIZE_BYTES])
             self._process_input()
-        if self._reader.is_mid_frame and not self._is_closing:
-            now = self._link.loop.time()
-            if now >= self._next_progress_time:
-                self._next_progress_time = now + self._link.progress_period_s
-                self._link.emit_event(FrameProgressed(self.connection_id))
+        is_arriving = self._reader.is_mid_frame or now >= self._undecrypted_since + self._link.progress_period_s
+        if is_arriving and not self._is_closing and now >= self._next_progress_time:
+            self._next_progress_time = now + self._link.progress_period_s
+            self._link.emit_event(FrameProgressed(self.connection_id))
         # The preamble of an inbound connection waits for the first reply, unless the connection is refused.
         if self._outgoing.pending or was_opening:
             self.flush()
@@ -363,6 +367,7 @@ class TlsConnection:
                 reader.max_frame_size_bytes = self._link.max_frame_size_bytes
             buffer = reader.get_buffer()
             byte_count: int = self._tls.read(len(buffer), buffer)  # type: ignore[assignment]
+            self._undecrypted_since = math.inf
             if not byte_count:
                 self.abort()
             elif (frame := reader.advance(byte_count)) is not None:

@@ -347,6 +347,8 @@ class StepWriter(Collector):
         first_at = next((each.first_at for each in self._pending.values() if each.offer.is_slow), clock.now)
         is_overdue = clock.now >= first_at + _MAX_LOAN_WAIT_ROUNDS * clock.period_s
         is_last_chance = (is_overdue and not self._has_loan) or self._is_training_ending(len(offers))
+        # Vanished trainers count in `fast_count` for some rounds.
+        is_last_chance |= kind.needs_full_batch and sum(not each.is_slow for each in offers) < min_count
         fast, slow = self._fill_slow_batch(kind, offers, is_last_chance=is_last_chance)
         if kind.needs_full_batch:
             return [each for each in (fast, slow) if len(each) >= min_count]

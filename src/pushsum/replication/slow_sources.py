@@ -16,7 +16,8 @@ _REVIEW_ROUNDS, _MIN_REVIEW_S = 0.25, 0.5
 _UNCOMPARED_ROUNDS = 1
 # A download is prompt if it takes fewer review intervals than this.
 _PROMPT_REVIEW_COUNT = 2
-_RETENTION_ROUNDS = 30
+# The longest wait for a reply is then about as long as the retention.
+_MAX_UNANSWERED_COUNT, _RETENTION_ROUNDS = 7, 30
 _MAX_SOURCE_COUNT = 64
 
 
@@ -73,13 +74,18 @@ class SlowSources:
             is_slow = progress.duration_s >= _UNCOMPARED_ROUNDS * 2**attempt_count * clock.period_s
         if is_slow and not self._was_slow(peer_id):
             self._slow_until.put(peer_id, clock.now + _RETENTION_ROUNDS * clock.period_s)
-        self._unanswered_count += is_slow and not progress.bytes_per_s
+        if is_slow and not progress.bytes_per_s:
+            self._unanswered_count = min(self._unanswered_count + 1, _MAX_UNANSWERED_COUNT)
         return is_slow
 
     def record_download(self, duration_s: float) -> None:
-        """A prompt download shows that the replaced sources were slow, and not this peer's link."""
-        if duration_s < _PROMPT_REVIEW_COUNT * self.review_interval_s:
-            self._unanswered_count = 0
+        """Wait for a reply about as long as twice `duration_s`, at most.
+
+        A prompt download shows that the replaced sources were slow, and not this peer's link.
+        """
+        review_count = duration_s / self.review_interval_s
+        max_count = 0 if review_count < _PROMPT_REVIEW_COUNT else math.ceil(math.log2(2 * review_count + 1))
+        self._unanswered_count = min(self._unanswered_count, max_count)
 
     def _was_slow(self, peer_id: int) -> bool:
         return self._context.clock.now < self._slow_until.get(peer_id, -math.inf)

@@ -21,6 +21,7 @@ from pushsum.rpc.link_meter import Transfer
 from pushsum.rpc.payloads import Downloads, Fetch, PayloadStore
 from pushsum.rpc.transport import Transport
 from pushsum.wire.messages.calls import (
+    MAX_INLINE_SIZE_BYTES,
     CallContent,
     CallPoll,
     CallRelease,
@@ -41,6 +42,7 @@ REPLY_CACHE_CAPACITY_BYTES = 64 * 2**20
 # A request expires after this many poll intervals without a poll, plus one failure timeout.
 EXPIRY_INTERVALS = 3
 _MIN_MEASURED_SIZE_BYTES = 2048
+_MAX_MEASURED_REPLY_COUNT = 64
 
 
 class _CallKey(NamedTuple):
@@ -82,6 +84,8 @@ class Callee(Generic[B]):
         self._open: dict[_CallKey, _InboundCall[B]] = {}
         self._finished = BoundedDict[_CallKey, None](MAX_FINISHED_REQUEST_COUNT)
         self._replies = ExpiringCache[_CallKey, CallReply](MAX_CACHED_REPLY_COUNT, REPLY_CACHE_CAPACITY_BYTES)
+        # The time and the size of each recent inline reply that can measure the link.
+        self._inline_replies = BoundedDict[_CallKey, tuple[float, int]](_MAX_MEASURED_REPLY_COUNT)
         self._queue: list[Request[B]] = []
 
     def enqueue_request(self, request: Request[B]) -> None:
@@ -104,6 +108,7 @@ class Callee(Generic[B]):
             self._record_report(entry, message.report if isinstance(message, CallPoll) else None)
             self._send_response(connection, entry.reply if entry.reply and needs_reply else pending)
         elif key in self._finished and (reply := self._replies.get(key)) is not None:
+            self._record_inline_report(key, message.report if isinstance(message, CallPoll) else None)
             self._send_response(connection, reply if needs_reply else pending)
         elif key in self._finished:
             self._send_response(connection, CallStatus(key.call_id, CallStatusCode.REFUSED))
@@ -122,6 +127,7 @@ class Callee(Generic[B]):
         if (key := _build_key(connection, release.call_id)) in self._open:
             self._record_report(self._open[key], release.report)
             self._release_call(key, is_delivered=release.is_delivered)
+        self._record_inline_report(key, release.report)
         # The request itself may still arrive, on a connection that has been replaced.
         self._finished.put(key, None)
         self._replies.pop(key)
@@ -158,6 +164,19 @@ class Callee(Generic[B]):
             size_bytes = entry.reply.content.max_reference_size_bytes
             transport.upload_meter.record_rate(upload, report.bytes_per_s, size_bytes, report.load)
 
+    def _record_inline_report(self, key: _CallKey, report: DownloadReport | None) -> None:
+        if report is None or not report.bytes_per_s or (sent := self._inline_replies.get(key)) is None:
+            return
+        (sent_at, size_bytes), meter, now = sent, self._transport.upload_meter, self._transport.clock.now
+        # The caller of a reply that is still arriving knows neither its size nor when it was sent.
+        duration_s = min(now - sent_at, (report.received_bytes or MAX_INLINE_SIZE_BYTES) / report.bytes_per_s)
+        if report.received_bytes:
+            meter.record_delivery(now - duration_s, size_bytes)
+        if self._transport.connections.requests.uptime_s >= now - sent_at:
+            sizes = (size for time, size in self._inline_replies.values() if time >= sent_at - duration_s)
+            count = sum(sizes) / size_bytes + meter.flow_count
+            meter.record_inline_rate(key.peer_id, duration_s, size_bytes, count, report.load)
+
     def _compute_expiry_s(self, entry: _InboundCall[B], failure_s: float) -> float:
         announced_s = min(entry.poll_interval_ms / 1000, tuning.MAX_MEASURED_TIMEOUT_S)
         return EXPIRY_INTERVALS * max(self._transport.clock.period_s, failure_s, announced_s) + failure_s
@@ -191,7 +210,11 @@ class Callee(Generic[B]):
             return RequestState.REFUSED
         entry.upload = self._transport.upload_meter.start_transfer(key.peer_id) if content.references else None
         delay_ms = round(1000 * (self._transport.clock.now - entry.received_at))
-        reply = CallReply(key.call_id, content, self._find_load(content), delay_ms)
+        load = self._find_load(content)
+        if is_measured := load is not None and not content.references:
+            self._inline_replies.put(key, (self._transport.clock.now, content.inline_size_bytes))
+        needs_report = is_measured and self._transport.upload_meter.may_be_slow
+        reply = CallReply(key.call_id, content, load, delay_ms, needs_report)
         self._send_response(connections.get_by_contact(entry.sender), reply)
         if entry.upload is not None:
             entry.reply = reply
@@ -202,7 +225,7 @@ class Callee(Generic[B]):
         return RequestState.DELIVERED
 
     def _find_load(self, content: CallContent) -> LinkLoad | None:
-        """Nobody reports the delivery of an inline reply, so the other direction may stand in for this one."""
+        """The delivery of a fast inline reply is not reported, so the other direction may stand in for this one."""
         if not content.references and content.inline_size_bytes < _MIN_MEASURED_SIZE_BYTES:
             return None
         load = self._transport.upload_meter.load

@@ -40,6 +40,8 @@ MAX_DISCONNECTED_TIMEOUTS = 2
 # With a call id, these are the keys in `Connection.requests`.
 _CALL = "call"
 _RELEASE = "call release"
+# The callee gets a report of an inline reply that takes both of these times. Any other needs no message.
+_MIN_REPORTED_ROUNDS, _MIN_REPORTED_S = 0.1, 0.5
 
 
 class Progress(NamedTuple):
@@ -67,6 +69,8 @@ class _OutboundCall(Generic[B]):
     requested_at: float = -math.inf
     callee_load: LinkLoad | None = None
     latency_s: float = 0.0
+    # For the callee of an inline reply.
+    inline_report: DownloadReport | None = None
     # Only if the callee downloads a part of `content`.
     upload: Transfer | None = None
 
@@ -122,7 +126,7 @@ class Caller(Generic[B]):
         entry.callee_load = reply.load
         entry.latency_s = max(0.0, self._transport.clock.now - entry.requested_at - reply.delay_ms / 1000)
         if reply.load is not None and not reply.content.references:
-            self._measure_inline_reply(entry, reply.content.inline_size_bytes, reply.load)
+            self._measure_inline_reply(entry, reply, reply.load)
         try:
             entry.reply_fetch = self._downloads.start_fetch(connection.contact, reply.content)
         except ProtocolError:
@@ -203,8 +207,10 @@ class Caller(Generic[B]):
     def _measure_download(self, entry: _OutboundCall[B]) -> DownloadReport | None:
         """Give the rate of the reply's download to this peer's meter, and return it for the callee's."""
         fetch, transport = entry.reply_fetch, self._transport
-        if fetch is None or (transfer := fetch.transfer) is None or entry.callee_load is None:
-            return None
+        if fetch is None:
+            return self._report_awaited_reply(entry)
+        if (transfer := fetch.transfer) is None or entry.callee_load is None:
+            return entry.inline_report
         now, meter, connection = transport.clock.now, transport.download_meter, entry.connection
         is_moving = not fetch.missing or (connection and connection.progressed_at > (transfer.started_at + now) / 2)
         bytes_per_s = 0
@@ -214,11 +220,39 @@ class Caller(Generic[B]):
         load = LinkLoad(meter.load.bytes_per_s, round(meter.count_partners(transfer)))
         return DownloadReport(fetch.received_bytes, bytes_per_s, load)
 
-    def _measure_inline_reply(self, entry: _OutboundCall[B], size_bytes: int, load: LinkLoad) -> None:
-        meter, peer_id = self._transport.download_meter, entry.call.contact.peer_id
-        meter.record_delivery(self._transport.clock.now - entry.latency_s, size_bytes)
-        if self._is_undisturbed(entry, entry.requested_at):
-            meter.record_inline_rate(peer_id, entry.latency_s, size_bytes, len(self._open), load)
+    def _measure_inline_reply(self, entry: _OutboundCall[B], reply: CallReply, load: LinkLoad) -> None:
+        clock, meter, size_bytes = (
+            self._transport.clock,
+            self._transport.download_meter,
+            reply.content.inline_size_bytes,
+        )
+        meter.record_delivery(clock.now - entry.latency_s, size_bytes)
+        if not self._is_undisturbed(entry, entry.requested_at):
+            return
+        meter.record_inline_rate(entry.call.contact.peer_id, entry.latency_s, size_bytes, len(self._open), load)
+        if reply.needs_report or self._is_reported(entry.latency_s):
+            entry.inline_report = self._create_inline_report(size_bytes, size_bytes, entry.latency_s)
+
+    def _report_awaited_reply(self, entry: _OutboundCall[B]) -> DownloadReport | None:
+        """Return a bound on the rate of an inline reply that is arriving. Its call may be cancelled before it has."""
+        connection, duration_s = entry.connection, self._transport.clock.now - entry.requested_at
+        if connection is None or connection.progressed_at <= entry.requested_at or not self._is_reported(duration_s):
+            return None
+        if self._transport.download_meter.has_transfer(entry.call.contact.peer_id):
+            return None
+        is_undisturbed = self._is_undisturbed(entry, entry.requested_at)
+        return self._create_inline_report(0, MAX_INLINE_SIZE_BYTES, duration_s) if is_undisturbed else None
+
+    def _is_reported(self, duration_s: float) -> bool:
+        return duration_s >= max(_MIN_REPORTED_S, _MIN_REPORTED_ROUNDS * self._transport.clock.period_s)
+
+    def _create_inline_report(self, received_bytes: int, max_size_bytes: int, duration_s: float) -> DownloadReport:
+        """The other open calls share this peer's link only if their replies are arriving too."""
+        transport, cutoff = self._transport, self._transport.clock.now - duration_s
+        load = transport.download_meter.load
+        count = max(load.partner_count, sum(each.progressed_at > cutoff for each in transport.connections))
+        bytes_per_s = math.ceil(max_size_bytes / max(duration_s, 1e-3))
+        return DownloadReport(received_bytes, bytes_per_s, LinkLoad(load.bytes_per_s, count))
 
     def _measure_arriving_reply(self, entry: _OutboundCall[B], connection: Connection) -> None:
         """On a very slow link, an inline reply can be arriving for many rounds. Its size is not known until then."""
@@ -263,7 +297,7 @@ class Caller(Generic[B]):
                 self._fail_call(entry)
                 raise
             entry.call.record_result(CallState.ANSWERED, body, payloads)
-            self._close_call(entry, needs_release=bool(fetch.received))
+            self._close_call(entry, needs_release=bool(fetch.received or entry.inline_report))
 
     def _cancel_call(self, call_id: int) -> None:
         self._close_call(self._open[call_id], needs_release=True)

@@ -100,6 +100,10 @@ class LinkMeter:
         partner_count = round(max(len(self._flows), self._last_partner_count))
         return LinkLoad(math.ceil(self.limit or self._fastest.bytes_per_s), partner_count)
 
+    @property
+    def may_be_slow(self) -> bool:
+        return self.limit is not None or bool(self._upper_bounds)
+
     def restore_limit(self, bytes_per_s: float, payload_size_bytes: int, confirmed_at: float) -> None:
         self.limit, self.confirmed_at = bytes_per_s, confirmed_at
         self._payload_sizes.append(payload_size_bytes)
@@ -107,6 +111,10 @@ class LinkMeter:
     def remove_limit(self) -> None:
         self.limit = None
         self._upper_bounds.clear()
+
+    @property
+    def flow_count(self) -> int:
+        return len(self._flows)
 
     def has_transfer(self, peer_id: int) -> bool:
         return peer_id in self._flows
@@ -156,7 +164,7 @@ class LinkMeter:
         self._record_upper_bound(transfer.peer_id, rate, payload_size_bytes, partner, 0.0)
 
     def record_inline_rate(
-        self, peer_id: int, duration_s: float, size_bytes: int, call_count: int, partner: LinkLoad
+        self, peer_id: int, duration_s: float, size_bytes: int, call_count: float, partner: LinkLoad
     ) -> None:
         """Note that an inline reply has taken `duration_s`, while up to `call_count` calls shared the link."""
         rate = size_bytes / max(duration_s, 1e-3), call_count

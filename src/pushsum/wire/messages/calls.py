@@ -102,6 +102,8 @@ class CallReply:
     load: LinkLoad | None = None
     # The time from the arrival of the request until this reply.
     delay_ms: Annotated[int, Range(0, 2**53)] = 0
+    # Whether the caller reports the rate of an inline `content` even if that is high, since the callee may be slow.
+    needs_report: bool = False
 
 
 @dataclass(frozen=True, slots=True)
