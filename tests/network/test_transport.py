@@ -61,6 +61,31 @@ async def test_frames_arrive_intact_and_in_order_in_both_directions(open_endpoin
 
 
 @run_async
+async def test_a_tls_record_that_is_still_arriving_counts_as_progress(open_endpoint):
+    client, server = await open_endpoint(), await open_endpoint()
+    server.transport.set_limits(MAX_FRAME_SIZE_BYTES, 0.0, 1e9)
+    is_holding = False
+
+    async def copy_stream(reader, writer):
+        with contextlib.closing(writer):
+            while data := await reader.read(65536):
+                writer.write(data[:-1] if is_holding else data)
+
+    async def relay(client_reader, client_writer):
+        server_reader, server_writer = await asyncio.open_connection(*parse_address(server.address))
+        await asyncio.gather(copy_stream(client_reader, server_writer), copy_stream(server_reader, client_writer))
+
+    async with await asyncio.start_server(relay, "127.0.0.1", 0) as relay_server:
+        client.send_to(join_address(*relay_server.sockets[0].getsockname()), b"first")
+        await server.take_event(FrameReceived)
+        is_holding = True
+        client.transport.send_frames([(1, [bytes(1000)])])
+        assert await server.take_event(FrameProgressed) == FrameProgressed(-1)
+        server.transport.close_connection(-1)
+        await client.take_event(Disconnected)
+
+
+@run_async
 async def test_counters_equal_the_bytes_that_a_relay_sees(open_endpoint):
     client, server = await open_endpoint(), await open_endpoint()
     totals = {"up": 0, "down": 0}

@@ -6,9 +6,18 @@ import numpy as np
 import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover, wait_for_convergence
-from tests.protocol.faults import assert_stays_within, get_value, record_messages
+from tests.protocol.faults import assert_stays_within, expect_failure, get_value, record_messages
 from tests.protocol.scenarios import drop_blocks
-from tests.protocol.support import add_peer, assert_converges_to, create_swarm, submit_update, wait_until
+from tests.protocol.support import (
+    FixedWorkload,
+    add_peer,
+    assert_converges_to,
+    create_swarm,
+    find_non_owner,
+    submit_update,
+    wait_until,
+)
+from tests.protocol.test_block_drafts import submit_noise
 
 
 def create_lagging_swarm():
@@ -136,3 +145,16 @@ def test_a_returning_heavy_phone_converges_although_its_reports_and_offers_are_l
     heavy.start()
     submit_update(swarm, "x", 13.0)
     assert assert_converges_to(swarm, 7.0) <= 15
+
+
+@expect_failure("H3: a suspend waits for the running batch and its own, which take 7 rounds of their aggregator's link")
+def test_a_suspend_takes_at_most_six_rounds_on_full_links():
+    size = 4000
+    swarm = create_swarm("abcdefghijklmnop", stripe_count=1, workload=FixedWorkload({"w": np.ones(size)}))
+    swarm.network.links = replace(swarm.network.links, model_scale=2000.0)
+    for _ in range(3):
+        submit_noise(swarm, swarm.devices, size)
+        swarm.run_rounds(1)
+    device = swarm.devices[find_non_owner(swarm)]
+    device.hand_over(1000.0, is_permanent=False)
+    assert swarm.run_rounds(6, lambda: device.node is None)
