@@ -167,6 +167,27 @@ def test_a_seed_passes_on_a_generation_whose_model_comes_from_a_member():
     assert_converges_to(swarm, 5.0)
 
 
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+@pytest.mark.parametrize("joined_value", [0.0, 1.0, -50.0])
+def test_new_phones_do_not_dilute_the_plain_updates_of_a_sleeping_swarm(joined_value, mixing):
+    swarm, old_names = create_seeded_swarm(["home"] * 2, min_cohort_count=1, mixing=mixing), ["phone0", "phone1"]
+    for _ in range(5):
+        for name in old_names:
+            submit_update(swarm, name, 1.0, as_step=True)
+        swarm.run_rounds(8)
+    submit_update(swarm, "phone0", 4.0)
+    assert_converges_to(swarm, 8.0)
+    for name in old_names:
+        swarm.devices[name].stop()
+    for name in "xy":
+        add_phone(swarm, name, joined_value)
+    swarm.run_rounds(20)
+    for name in old_names:
+        swarm.devices[name].start()
+    swarm.run_rounds(40)
+    assert_converges_to(swarm, 8.0)
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm(is_replaced):
     def train_phones(names, value):
