@@ -85,4 +85,4 @@ One chunk leaves a single direct connection idle for a round trip after each, so
 
 ## Limits
 
-A slow upload direction is not found if all its payloads are inline. A link that has carried nothing is unknown, and the first transfers wait for it. `mixing="pairs"` also keeps its own measure, for exchanges.
+A link that has carried nothing is unknown, and the first transfers wait for it. `mixing="pairs"` also keeps its own measure, for exchanges.

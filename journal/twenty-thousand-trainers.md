@@ -96,7 +96,7 @@ So on these cores 0.5 already kept pace with 24 trainers. In the runs with 2 Mbi
 ## Noticed
 
 - The reference at 20,000 exposed 119 of 160,000 uploads, as 0.5 did 126. It was not traced.
-- Its largest peak RSS was 485 MB, against 254 in 0.5. It was not traced.
-- In the simulator, when 95% of 200 trainers go silent within 12 rounds, the p99 latency is 16 rounds, where 6.8 was recorded before. It is one run, and was not traced.
+- Its largest peak RSS was 485 MB, against 254 in 0.5. That was [at the start, on the founder's machine](bugs/H801-founder-holds-sums-of-zeros.md).
+- In the simulator, when 95% of 200 trainers go silent within 12 rounds, the p99 latency is 16 rounds, where 6.8 was recorded before. It is one run, and has [two causes](bugs/H800-survivors-split-by-speed.md).
 - A trainer with 5M parameters wrote 16 to 22 MB a step, with its start.
 - **Wrong guess.** We first read 0.6 s for the owner. That maximum left out the peers that were later paused, and so the owner.

@@ -32,3 +32,10 @@ transfer takes five rounds, and an owner change returns a stale member's last in
 **Test.** `test_heartbeats_stay_in_time_behind_a_slow_relay_that_carries_all_steps` in `tests/protocol/test_slow_links.py`.
 
 **What remains.** The relay's 80 MB alone take 32 rounds, and more phones exceed the 60. If one chunk takes rounds, heartbeats still expire.
+
+## Failed attempts on labelled shares
+
+Serving the longest-waiting neighbor first, and writing fewer blocks while one waits, [fixed none of three seeds](H791-slow-recovery-behind-one-public-peer.md#a-second-trace-and-two-failed-attempts).
+
+No rule can meet the bound on every link. Each phone behind symmetric NAT must get the whole change of the model through its relay. At 4 MB for each and 2 Mbit/s, 38 phones need over 60 rounds of 10 s.
+The fault search leaves more room than that, so its failures show only that the protocol needs several such passes after a heal.

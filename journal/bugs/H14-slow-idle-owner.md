@@ -27,3 +27,15 @@ since a model without them could be another origin, whose steps are dropped.
 
 On real processes behind a kernel token bucket, an owner that fell to 64 kbit/s during training stopped 12 fast trainers for 12 to 16 rounds, in three runs with 131,072 parameters. Before links were measured, one run lost about 27.
 All its payloads were inline. We infer that its partners had therefore measured no rate to compare with, and that no payload took the whole round that counts without one.
+
+## With inline replies measured
+
+Since [H772](H772-slow-uplink.md), that owner does measure its link. In two runs, with the ownership of one stripe forced on it until its link fell, the others lost 4 and 12 rounds.
+
+**Cause.** A deputy replaced it within about a round, and in one run published a block. Then a heartbeat of the slow owner left its queue. Its account is older, so all peers went back to it, and the deputy gave up its own.
+It found its limit 3 and 6 rounds later, and its successor then had to download its last block from it.
+
+**Failed attempt.** An owner that finds one of its heartbeats voided, and has not been paused, became a leaf for 8 rounds, and so passed the role on at once. In three runs the others lost 8, 10 and over 13 rounds.
+The slow owner learned of the void late or never, since its connections timed out. In one run, fast owners became leaves instead.
+
+A deputy cannot simply keep the role either. In those runs the slow peer, as a deputy of other stripes, replaced their fast owners, which then took the role back in the same way. Each side sees only silence, and then a late message.

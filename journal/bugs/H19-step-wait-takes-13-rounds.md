@@ -44,10 +44,20 @@ after that block, and the difference is their weighted sum. That is a sum of too
 
 So with too few authors, Privacy and Progress exclude each other, and the settings choose one.
 
-### A test of that argument
+### A gap in that argument
 
 A language model tried to break it. It holds for fewer than 8 authors, but **it does not cover authors that take turns.** On real processes under `hold`, four peers saved an update and stopped, and then four others saved one.
 Eight authors had an unpublished update, and nothing was published in 15 rounds. With the first four still running, all eight were.
 
-That case has a fix on paper: each author leaves one additive share with each of two running peers, which publish once they hold eight authors' shares. `suspend` could then return with the update on other disks, although it would not count yet.
-Those two peers together could read every such update, and the loss of either disk would lose its shares. It is a new protocol, and was not attempted.
+### The corrected argument
+
+What counts is the number of authors whose updates a connected set of running peers **has**, in any form, and not the number that have saved one.
+
+| Case | Result |
+|---|---|
+| Fewer than 8 authors have an unpublished update | No fix exists, as above. |
+| 8 have, but no peer that met the first ones is running with the later ones | No fix exists. The running peers have nothing of the first updates, so for them this is the first case. |
+| Some peers run through both turns | A fix exists on paper, and **was not attempted.** Each author leaves one additive share with each of two peers, which publish once they hold eight authors' shares. A single one could keep shares that are encrypted for others. |
+
+The last case breaks no promise: Convergence omits updates that exist only on stopped disks, and without those there are four. Its fix would be a second upload protocol. Phones vanish without warning, so each would leave its shares at once,
+uncompressed, since no projection is known yet. [Wake slots](../wake-slots.md) instead make phones run at the same time.

@@ -38,14 +38,24 @@ The reproduction with real processes gave no verdict: on a shared machine, its b
 No real peer timed out in rounds 6 to 10. After the restart both cores stayed at 98%, against 67% before, on a machine with a load average of up to 100;
 that run cannot tell the two apart. Random partners alone now cost over 48 handshakes a round, the former limit for recovery, so each run is compared with its own baseline.
 
-**What remains.** A pause longer than the timeout, with no overload before it, still closes connections, except a phone's only direct one for one more timeout. Keeping them open as suspects was
-not built, since messages would then arrive from a peer that counts as failed.
+**What remains.** A pause longer than the timeout, with no overload before it, still closes connections, except a phone's only direct one for one more timeout.
 
 **Test.** `test_handshakes_end_soon_after_processor_contention`. `tests/simulation/test_slow_recovery.py` has an expected failure for pauses.
 
 **Cost.** Under overload, and for about 30 rounds after a long one, a dead peer is detected later: by up to 16 rounds more than the
 measured timeout. One stall or slow reply has that effect for a few rounds, if it exceeds a quarter of the timeout.
 
-**Why the pauses stay open.** Until it resumes, a paused peer sends exactly what an unplugged one does: nothing. Any rule that closes the connections of the second after some time closes those of the first too, so a longer
-timeout only moves the limit, and delays every failover. Only keeping timed-out connections in a bounded pool avoids the handshakes. That is possible, and still not built: every layer takes a failed connection for a closed one,
-and the gain is one handshake a connection and pause, about 4 ms of CPU.
+## Failed attempt: keeping silent connections
+
+A connection that timed out counted as failed, but stayed open for 8 rounds, in a pool of 16, and counted again with its next message. In the test's swarm, two halves of 12 simulated peers are paused in turn for 3 rounds each, four times.
+In another swarm, a phone's NAT forgets all its mappings as it saves an update. Each has three seeds.
+
+| Version | Handshakes; 8, 2 and 8 without pauses | Rounds until that update is published |
+|---|---|---|
+| Present | 26, 23, 28 | 3.5, 2.0, 3.5 |
+| The pool | 22, 14, 22 | 3.5, 2.0, 3.5 |
+| The pool, and no dial to a peer in it | 9, 6, 7 | 11.5, 11.5, 14.0 |
+
+Both passed 40 seeds of the fault search. The pool alone saves a quarter of the handshakes, since peers dial the silent one again before it resumes. Without those dials, a phone whose path has died stays cut off for as long as the pool waits.
+
+No rule has both. A paused peer and a dead path to a running one send the same: nothing. Only a new connection tells them apart, and that is the handshake, which costs about 4 ms of CPU.

@@ -20,7 +20,19 @@ Putting its offer first, in a batch of 8, cut four seeds from 13.7-14.8 rounds t
 the publish would weaken `suspend`. Other overruns during faults were not traced. In a mass unplug, none of 928 calls took over two rounds
 after the fix of [L11](L11-suspend-during-pause.md), which is too few to exclude the earlier rate of 2 in 1,856.
 
-**Test.** `tests/protocol/test_handover_deadline.py`. Its case with a full link is expected to fail.
-
 **A slow peer's `leave` after a restart** took 23 to 39 rounds in a tester's run, against 12 to 22 at ab2b2f82. Eight simulated cases with a plain update took 3.2 to 12.4 rounds against 1.4 to 9.2. Most of them waited last for the two shares of the
 rounding remainder, which the earlier release lost. The tester's figures were not reproduced, and nothing was changed.
+
+## With block drafts
+
+16 simulated peers with one stripe each save a plain update in every round, and one upload takes half a round of a link. One suspends at three different times.
+
+| Version | Rounds |
+|---|---|
+| Present | 26.5, 24.5, 21.5 |
+| Attempt: a round with a stopping author has only the 8 offers that its batch needs, and the others wait | 11.5, 11.0, 9.0 |
+
+The attempt misses the deadline of 6, and would cost every peer another block for each suspend, so it was dropped. Seven uploads alone take 3.5 rounds of their aggregator's link, after the 7 of the running batch.
+On links half as fast, those seven exceed the deadline by themselves. `suspend` must then time out, return before the update is on another disk, or expose it.
+
+**Test.** `test_a_suspend_takes_at_most_six_rounds_on_full_links` in `tests/protocol/test_saturated_links.py`, which is expected to fail.

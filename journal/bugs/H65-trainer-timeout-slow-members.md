@@ -32,4 +32,18 @@ A language model tried to break it. The bound holds, but **`r` is fixed only for
 | 10, 10 | 5 | 0 |
 | 10, 1 | 39 | 0 |
 
-Each row is one run. A trainer does not lower that setting by itself. Its shorter step has less data, so it hides the other seven less. We did not measure that, or the perplexity.
+Each row is one run.
+
+### The corrected argument
+
+The bound holds for the rate `r` at which slow trainers save steps. A trainer could raise `r` only by overriding `steps_per_update`, and only in one case of three:
+
+| The slow trainer has | `r` is limited by |
+|---|---|
+| A slow link | Its uploads, whose size does not depend on the number of local steps. |
+| A local step that takes over a round, or an application that calls `submit_update` or runs a job | That step or that application. The peer has nothing new to save. |
+| A slow processor, and many short local steps | The setting. |
+
+In the last case, the pace is bought with what the eighth step is for. Its part of the sum shrinks with its local steps: at a tenth of them, it has a hundredth of the energy of each other step if successive gradients agree, and a tenth if they are independent.
+The sum is then that of the seven to within 4% or 12% of its norm, and in the limit it is [a step of zeros](P620-steps-of-zeros-fill-batches.md). So Privacy and the pace still exclude each other, by degrees.
+An operator who accepts that can lower `steps_per_update` on slow phones, or `min_aggregation_count`.

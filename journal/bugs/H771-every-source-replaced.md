@@ -8,6 +8,7 @@
 A cancelled call also measures nothing. The simulator and `Shaping` share a link fairly among connections, and did not show it.
 
 **Fix.** Each source that is replaced before its reply doubles the wait for the next one. A download within two review intervals resets that. A like run then replaced 5 sources in 35 rounds, received 23 blocks, and was a leaf after 15 rounds.
+The wait has a limit of 32 rounds, and any download lowers it to about twice its own duration. At first it had neither, so a peer whose downloads were never prompt stopped replacing silent sources.
 A first attempt reset the wait after any download, and received 2 and 8 blocks in two runs.
 
 **Test.** `tests/engine/test_slow_sources.py`.

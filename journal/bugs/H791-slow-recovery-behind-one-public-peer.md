@@ -9,6 +9,19 @@ In the last 49 rounds it received 195 to 398 chunk requests and replies from eac
 
 It is a delay, and no deadlock. When the run was continued, and sampled every 5 rounds, between 3 and 11 peers were current, until all 12 were at 100 rounds after the heal. The values were not checked then.
 
-**Probable cause.** All uploads and downloads share host0's slow link, as in H1. Why host0 refused those calls, and whether any transfer was repeated needlessly, was not traced.
+**Probable cause.** All uploads and downloads share host0's slow link, as in H1.
 
 **Not fixed.** It has no test of its own. `test_slow_trainers_converge_through_one_slow_public_peer` in `tests/simulation/test_slow_recovery.py` is expected to fail for H1.
+
+## A second trace, and two failed attempts
+
+host0 wrote 30 step blocks, each of which 11 peers need from it. We estimate that one download of every stripe by every peer takes 44 rounds of its link, and a peer is current for 40. It admits three downloads at once, to whoever asks first.
+Peers that had just been served saved further steps, whose blocks put the others further behind. One was refused 345 times. The seeds 31000119 and 31001292 fail on full links too.
+
+| Attempt | 754153 | 31000119 | 31001292: trainers with unpublished steps |
+|---|---|---|---|
+| None | Not current | Lacks two updates | 5 |
+| Free capacity goes to the neighbor that has been refused longest, from 2 rounds | Not current | Not current | 2 |
+| Also, an owner with such a neighbor starts no round for up to 16 | Lacks steps | Not current | 3 |
+
+Neither met the deadline. The first also lowered 10 fast trainers beside two slow links from 1.0 to 0.6 steps a round, probably because capacity was kept for neighbors that had gone to another source.

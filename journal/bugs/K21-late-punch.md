@@ -21,12 +21,23 @@
 
 Both cost only time. Updates stay on their authors' disks, and each side keeps averaging.
 
-### A test of that argument
+### A gap in that argument
 
 A language model tried to break it. It holds for a first join, for a changed address and for a symmetric NAT. **It is wrong for a quick restart:** the neighbors of a killed process see their connections end, and so do learn that they should send.
 
 In the NAT lab, with plain sockets and no public host, one of two connected processes was killed, and started again 3 s later with the same local port and the other's saved address.
 They reconnected behind two home routers, and behind a home router and a carrier NAT. They did not if the neighbor made no further attempt. Each is one run.
 
-A peer would have to save its punch port and its neighbors' addresses, and to retry a lost neighbor with no rendezvous. That was not attempted: it would not help a phone that returns after hours, so a fleet would still need its public hosts.
-Both ends of a connection that a partition has cut know each other in the same way, so the second argument also shows a cost, and not that no fix exists.
+### The corrected argument
+
+A phone without a connection reaches another phone only if that one sends to its present public address and port at the same time.
+
+| Case | Result |
+|---|---|
+| A first join | No fix exists. No running phone knows its address. |
+| A restart or a heal after either end's address has changed, or behind a symmetric NAT | No fix exists. The other end knows only the former address or port, and only a public host can observe the new one. |
+| A restart after all its former neighbors have stopped, as on the next night | No fix exists. Nobody that knows its address is running. |
+| A restart or a heal with the same addresses and ports, while a former neighbor runs | A fix exists, and **was not attempted** beyond that experiment. |
+
+A phone cannot tell the last case from the second, so every fleet needs a public host in any case, and with one, all four cases connect. The fix would help only while all public hosts are down. For that, each phone would keep sending SYNs to
+every neighbor that has ended its job, and keep its punch port open without a token that an introducer has issued.

@@ -79,15 +79,3 @@ def test_a_reply_does_not_wait_on_an_idle_link(clock):
     requests[0].state, requests[0].is_delivered = RequestState.DELIVERED, True
     uplink.advance()
     assert times == [0, 0]
-
-
-def test_a_neighbor_that_has_waited_for_rounds_gets_the_next_free_download(clock):
-    uplink, request = Uplink(clock, lambda: True), SimpleNamespace(state=RequestState.ANSWERED, is_delivered=False)
-    for _ in range(2):
-        uplink.record_download(request, is_caller_slow=False)
-    for tick in range(12):
-        clock.set_time(tick / 4)
-        assert not uplink.try_admit(1, 0)
-    request.state = RequestState.DELIVERED
-    uplink.advance()
-    assert [uplink.try_admit(peer_id, 0) for peer_id in (2, 1, 2)] == [False, True, True]

@@ -28,8 +28,6 @@ _SLOW_DOWNLOAD_COUNT = 2
 _MAX_SLOW_UPLINK_ROUNDS, _MAX_SLOW_DOWNLINK_ROUNDS = 16.0, 1.5
 # Whatever the limits, one neighbor is served in each such time, if it has been refused for that long.
 _MAX_WAIT_ROUNDS = 8
-# Free capacity is kept for a neighbor that has been refused for the first time, and has asked within the second.
-_PRIORITY_WAIT_ROUNDS, _MAX_RETRY_ROUNDS = 2, 1
 _MAX_WAITING_COUNT = 1024
 
 
@@ -52,10 +50,10 @@ class Uplink:
         """Return whether that neighbor may download a part of that stripe now."""
         clock, key = self._clock, (peer_id, stripe_index)
         first_at, last_at = self._waiting.pop(key, (clock.now, clock.now))
+        if self._has_capacity():
+            return True
         max_wait_s = _MAX_WAIT_ROUNDS * clock.period_s
         first_at = first_at if clock.now < last_at + max_wait_s else clock.now
-        if self._has_capacity() and not self._has_earlier_caller(first_at):
-            return True
         if clock.now >= max(first_at, self._overdue_admitted_at) + max_wait_s:
             self._overdue_admitted_at = clock.now
             return True
@@ -93,15 +91,6 @@ class Uplink:
             send_reply()
             spacing_s = _SPACING_RATIO * size_bytes / (self._get_bytes_per_s() or math.inf)
             self._next_reply_at = self._clock.now + min(spacing_s, _MAX_SPACING_ROUNDS * self._clock.period_s)
-
-    def _has_earlier_caller(self, first_at: float) -> bool:
-        """Otherwise those that have just been served take the link again, and the others fall behind for good."""
-        now, period_s = self._clock.now, self._clock.period_s
-        max_first_at, min_last_at = (
-            min(first_at, now - _PRIORITY_WAIT_ROUNDS * period_s),
-            now - _MAX_RETRY_ROUNDS * period_s,
-        )
-        return any(first < max_first_at and last > min_last_at for first, last in self._waiting.values())
 
     def _has_capacity(self) -> bool:
         ages = [(self._clock.now - start) / self._clock.period_s for _, start in self._downloads]
