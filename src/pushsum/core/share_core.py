@@ -348,7 +348,8 @@ class ShareCore:
     def has_mixed(self, update_index: int, now: float) -> bool:
         """Return whether the estimate is current and that update is published; 0 stands for no update."""
         node = self._set_time(now)
-        is_published = update_index <= 0 or node.engine.is_update_published(update_index)
+        is_step = self.state.receipts.find_step_label(update_index) is not None
+        is_published = update_index <= 0 or node.engine.is_update_published(update_index, is_step=is_step)
         return is_published and node.is_current and not node.upgrade.is_update_open(update_index)
 
     def request_partner_estimate(self, now: float) -> None:
@@ -408,7 +409,7 @@ class ShareCore:
         is_retained = receipt.generation == self.state.generation_number and receipt.scale != 0
         upgrade = self.node.upgrade
         is_open = upgrade.is_update_open(index) or upgrade.is_update_unknown(index)
-        is_final = self.node.engine.is_update_final(index) and not is_open
+        is_final = self.node.engine.is_update_final(index, is_step=label is not None) and not is_open
         is_scale_exact = receipt.is_scale_exact and not upgrade.is_update_unknown(index)
         return replace(receipt, is_scale_exact=is_scale_exact, is_final=is_retained and is_final)
 

@@ -261,20 +261,21 @@ class Engine:
 
         An update that counts only in a block of this peer is not published until a neighbor has that block.
         """
-        return min(self._iterate_published_limits(), default=update_count)
+        indexes = [each.find_first_unpublished() for each in self._stripes]
+        indexes += [each.ownership.own_blocks.find_first_unreplicated() for each in self._stripes]
+        return min((max(0, each - 1) for each in indexes if each is not None), default=update_count)
 
-    def is_update_published(self, update_index: int) -> bool:
-        return all(each >= update_index for each in self._iterate_published_limits())
+    def is_update_published(self, update_index: int, *, is_step: bool = False) -> bool:
+        return all(each.is_update_published(update_index, is_step=is_step) for each in self._stripes)
 
-    def _iterate_published_limits(self) -> Iterator[int]:
+    def is_update_final(self, update_index: int, *, is_step: bool = False) -> bool:
+        """Return whether the update is in a final sum of every stripe, and another disk has that sum.
+
+        The index range of an entry of plain updates also spans the steps between those.
+        """
         for stripe in self._stripes:
-            indexes = stripe.find_first_unpublished(), stripe.ownership.own_blocks.find_first_unreplicated()
-            yield from (max(0, each - 1) for each in indexes if each is not None)
-
-    def is_update_final(self, update_index: int) -> bool:
-        """Return whether the update is in a final sum of every stripe, and another disk has that sum."""
-        for stripe in self._stripes:
-            ranges = stripe.author.log.list_unfinished_indexes() + stripe.step_author.log.list_unfinished_indexes()
+            ranges = stripe.step_author.log.list_unfinished_indexes()
+            ranges += [] if is_step else stripe.author.log.list_unfinished_indexes()
             if any(first <= update_index <= last for first, last in ranges):
                 return False
         return True

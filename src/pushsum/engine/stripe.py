@@ -63,6 +63,19 @@ class StripeInstance:
         entry_ids = [each.entry_id for each in self.author.log.entries if each.has_update]
         return any(each.is_in(accounts.viable_sums[key].manifest) for key in keys for each in entry_ids)
 
+    def is_update_published(self, update_index: int, *, is_step: bool) -> bool:
+        """Return whether the update and the earlier ones of its kind count, also on another disk.
+
+        Those of the other kind may never get a full batch. `is_step` is False for a step whose label is unknown.
+        """
+        step_ranges = [entry.update_indexes for entry in self.step_author.log.entries]
+        if is_step:
+            ranges = step_ranges
+        else:
+            ranges = self.author.list_unpublished_indexes() + [each for each in step_ranges if each[1] >= update_index]
+        indexes = [first for first, _ in ranges] + [self.ownership.own_blocks.find_first_unreplicated()]
+        return all(each is None or each > update_index for each in indexes)
+
     def compute_average(self) -> Array:
         """Return the estimate, which is empty for zeros. Until any join counts, that is the joined model."""
         state, index = self._state, self.layout.index
