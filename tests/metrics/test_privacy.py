@@ -169,3 +169,41 @@ def test_deferred_names_do_not_exceed_the_limit_of_a_window():
     deferred_names = swarm.devices["j"].state.deferred_metrics.keys()
     assert len(deferred_names) == MAX_NAME_COUNT
     assert deferred_names >= {f"2-{index}" for index in range(10)}
+
+
+def test_a_retry_of_a_deferred_value_counts_once_although_no_peer_took_the_stop_sum():
+    """W921."""
+
+    def record_loss():
+        swarm.devices["j"].call(lambda core, _: core.record_metric("loss", 7, 2, "first"))
+
+    swarm = create_fleet(LARGE_FLEET)
+    run_until_round(swarm, 7)
+    record_loss()
+    swarm.network.set_partition({"j"})
+    stop_peers(swarm, "j", "close")
+    assert swarm.devices["j"].state.deferred_metrics == {"loss": MetricValue(7, 2)}
+    swarm.network.set_partition(set())
+    swarm.devices["j"].start()
+    run_until_round(swarm, 18.1)
+    record_loss()
+    for name in "abcd":
+        record_metric(swarm, name, "loss", 1, 0.5)
+    run_until_round(swarm, 30.1)
+    assert read_windows(swarm, "a")[24].metrics == {"loss": MetricValue(4, 4)}
+
+
+def test_a_new_generation_drops_deferred_values():
+    """W922."""
+    swarm = create_fleet(LARGE_FLEET)
+    run_until_round(swarm, 7)
+    record_metric(swarm, "j", "loss", 7, 2)
+    stop_peers(swarm, "j", "close")
+    assert swarm.devices["j"].state.deferred_metrics == {"loss": MetricValue(7, 2)}
+    swarm.publish_generation("a")
+    swarm.devices["j"].start()
+    run_until_round(swarm, 18.1)
+    for name in "abcd":
+        record_metric(swarm, name, "loss", 1, 0.5)
+    run_until_round(swarm, 30.1)
+    assert read_windows(swarm, "a")[24].metrics == {"loss": MetricValue(1, 2)}

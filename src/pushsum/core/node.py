@@ -283,6 +283,8 @@ class ShareNode:
         model = load_model(generation, self.writer.archive)
         self.writer.write_replica_record(GenerationStarted(generation.number, generation.schema, model), sync=True)
         self.writer.write_record(DownloadFinished())
+        # They describe the former model, and a later window would report them for this one.
+        self.metrics.recorder.deferred_values = {}
         self.writer.delete_unused_blobs()
         self.models.handle_switch()
         self._restart_engine()

@@ -286,6 +286,7 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
         case DownloadFinished():
             state.generation, state.download, state.has_adopted = _get_download(state).generation, None, False
             state.pending_steps.clear()
+            state.deferred_metrics = {}
             state.upgrade.start_generation(state.generation_number)
             if state.pending_join is not None:
                 state.pending_join = replace(state.pending_join, model=state.replica.base)

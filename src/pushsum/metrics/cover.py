@@ -81,6 +81,7 @@ class CoverBatch:
         uncovered = {name: total for name, total in entry.totals.items() if name not in covered}
         if uncovered and not self._author.may_expose_values:
             self._state.defer_totals(uncovered)
+            self._state.recorder.mark_taken_values_deferred(uncovered)
             return replace(entry, totals=covered, has_omitted_names=True)
         if uncovered:
             self._author.count_exposure()

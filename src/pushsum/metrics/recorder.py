@@ -40,6 +40,8 @@ class MetricRecorder:
         # How many of the last ids have values that were not yet taken, and not yet sent.
         self._untaken_id_count = self._unsent_id_count = 0
         self._sent_digests: list[bytes] = []
+        # Those of the unsent ids that are saved already, since their values are deferred.
+        self._saved_unsent_digests: set[bytes] = set()
         # By digest, for calls of any run that have given cover, the fraction of their examples that has not left.
         self._kept_fractions: dict[bytes, float] = {}
         self._covered_rows: list[bytes] = []
@@ -73,9 +75,18 @@ class MetricRecorder:
         self._values[name] = combine_values(self._values.get(name, ZERO_VALUE), added)
 
     def mark_taken_values_sent(self) -> None:
+        self._save_taken_ids(self._values)
+        self._unsent_id_count, self._saved_unsent_digests = self._untaken_id_count, set()
+
+    def mark_taken_values_deferred(self, names: Container[str]) -> None:
+        """Save the ids of the taken values of `names` with the deferred values. A restart then has both."""
+        self._saved_unsent_digests.update(self._save_taken_ids(names))
+
+    def _save_taken_ids(self, names: Container[str]) -> list[bytes]:
         calls = islice(reversed(self._recent_values.items()), self._untaken_id_count, self._unsent_id_count)
-        self._sent_digests += reversed([_compute_call_digest(*key, value) for key, value in calls])
-        self._unsent_id_count = self._untaken_id_count
+        digests = [_compute_call_digest(*key, value) for key, value in calls if key[0] in names]
+        self._sent_digests += [each for each in reversed(digests) if each not in self._saved_unsent_digests]
+        return digests
 
     def scale_unsent_values(self, name: str, factor: float, *, is_taken: bool) -> None:
         """Note that cover has left `factor` of the values of `name` that are taken, or else of the other ones."""
