@@ -1,0 +1,24 @@
+"""Announced steps from one base move the model by at most their mean, also if all peers restart."""
+
+import pytest
+
+from tests.protocol.faults import expect_failure, get_value
+from tests.protocol.test_announcements import announce_steps, save_steps, start_swarm
+
+FORGOTTEN_WEIGHT = expect_failure("W912: no peer saves the weight of the announced steps")
+
+
+@pytest.mark.parametrize("groups", [["abcd"], pytest.param(["ab", "cd"], marks=FORGOTTEN_WEIGHT)])
+def test_pending_steps_count_their_mean_after_all_peers_have_stopped(groups):
+    swarm = start_swarm()
+    announce_steps(swarm)
+    swarm.run_rounds(3)
+    save_steps(swarm, "abcd")
+    for device in swarm.devices.values():
+        device.stop()
+    swarm.devices["owner"].start()
+    for names in groups:
+        for name in names:
+            swarm.devices[name].start()
+        swarm.run_rounds(12)
+    assert get_value(swarm, "owner") == pytest.approx(1)
