@@ -10,8 +10,8 @@
 
 ## The rule
 
-A branch records its *origin*, the model from which it started. Branches with incompatible origins are never averaged. The merge is one of them, and lists the other's
-labels as discarded. Their receipts then have the scale 0. It is a function of the two headers, so it needs no seed and no view.
+A branch records its *origin*, the model from which it started. Branches with incompatible origins are never averaged. One replaces the other,
+whose receipts then have the scale 0. That is decided between two peers, so it needs no seed and no view.
 
 These options were argued, not measured. Two sets that have never met are symmetric, so every choice can discard the set that the operator would have kept.
 
@@ -42,7 +42,7 @@ The merge alone was not enough: a step that was trained on the loser must not be
 | In an open collection | The owner cancels it. |
 | In a trainer's model or checkpoint | The trainer follows `Status.origin_change_count`, as it follows a generation. |
 
-A receipt is computed from the discarded labels when it is read. So it is right again if a recent copy of the loser returns, and wins.
+A receipt is computed from the labels of the present branch when it is read. So it is right again if a recent copy of the loser returns, and wins.
 
 ## Wrong guesses
 
@@ -50,11 +50,35 @@ A receipt is computed from the discarded labels when it is read. So it is right 
   It stays for that case.
 - **A step is rarely discarded in one stripe and dropped in another.** That is the usual end of the last step before a heal. Its receipt first kept half of its scale.
 
-## One verdict for the whole model
+## One comparison for the whole model
 
 An independent tester (a language model) pointed out that each stripe compared only its own values. Two sides with the same pretrained layers and different random heads were averaged in some stripes,
 and one was discarded in the others. The first block with steps now records the sketch of every stripe, and origins are compatible only if all of those are. That costs 1 kB in a branch's header.
 See `test_sides_whose_origins_differ_in_one_stripe_are_averaged_in_none`.
+
+## One verdict for the whole model
+
+At first, each stripe's merge kept one origin. The stripes differed if the younger side had about twice the older one's steps, or if the winner had no branch in some stripe ([W790](W790-origin-in-one-stripe.md)).
+Any rule that lets a stripe give up a branch by itself has such a boundary, since it cannot know that the winner's other stripes exist.
+
+**Now a peer gives up its branches only for a whole model, and all at once.** A request to a neighbor with an unknown chain in any stripe carries a *claim*: each stripe's origin, the age, and the least step count.
+If the two claims conflict in any stripe, the peers exchange no steps. The one that is outranked gets the other's branches of all stripes in one reply, and installs them in one batch of records.
+A winner first opens a branch from its joined models in each stripe that has not trained. Claims rank first by the most stripes that have one author's steps, so a mixture of two origins loses to either.
+
+| Rejected, by argument | Problem |
+|---|---|
+| Stripe 0's merge decides, and the others follow | Its owner cannot tell a stripe that is on its way from one that no disk has. A timeout would erase a swarm's training. |
+| Every stripe keeps the loser until the verdict is certain | It never is, since a recent copy can return. One trial would double every newcomer's download. |
+| An origin whose stripes agree on their `model_sketch` wins | Joins during the first step make those differ in plain use, so a trial could outrank a fleet. |
+| The opener of a first branch opens all stripes | It may lack the joins of the others. |
+
+**Wrong guess: conflicts come only from sides that have never met.** In the fault search, most came from one swarm: a first block did not spread, a join moved that stripe, and the next owner opened another branch.
+The two had other stripes in common, so a verdict left steps in only those. A stripe's first block now inherits the `model_sketch` of one that has already trained, if its accounts have the join of that one's first author.
+A newcomer with another network lacks that join. An author also publishes a step in every stripe if any counts it, whatever its origin.
+
+**Cost.** A claim has 2 to 5 kB, and is sent after a failover and after an absence, until the new chain is known. An outranked peer holds a second whole model during its download.
+The winner asks again every 4 rounds while its neighbor has not switched. After a change of origin, a dropped step leaves a gap in its author's labels, which costs a row in the manifest.
+Three origins can outrank each other in a cycle, which then ends only by chance or by further training. That was not run.
 
 ## Still open
 
@@ -62,10 +86,7 @@ See `test_sides_whose_origins_differ_in_one_stripe_are_averaged_in_none`.
   No rule can tell them apart: the same headers and messages arise if two sets start apart with one initial model, and then the promise is that average.
 - The losing side's final steps are dropped. They are deltas on another network, whose units are in another order, so neither adding nor averaging them keeps what they have learned.
   Refusing to merge would keep both models, but connected peers would then never agree. A digest of the initial model in the credentials could prevent the second origin instead; that was not tried.
-- Stripes choose independently. They can differ if the younger side has about twice the older one's steps, or if both started together and their stripes' first blocks had other authors.
-  Letting stripe 0 decide was designed, but not built. Its verdict changes when a recent copy of the loser returns, and by then another stripe may have discarded that copy for good. So a peer would have to keep or refuse
-  the loser's branches instead of merging them, which changes replication and receipts.
 - `submit_update` checks the age and the generation of its `base`, but not its origin. A caller other than a trainer must watch `Status.origin_change_count`.
-- A model from an upgrade has no known origin, and is averaged with any other.
+- A model from an upgrade has no known origin, and is averaged with any other. Release 0.4 has not recorded it, so the same directory arises from training on either of two initial models.
 
 **Test.** `tests/protocol/test_origins.py`, and `test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm`.

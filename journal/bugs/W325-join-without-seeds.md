@@ -14,6 +14,10 @@ The first attempt left that entry unsealed. A restored snapshot then saw its lab
 **Still open.** An entry has one range of labels, and the accounts have only the sum of all runs' updates. So a peer that has saved updates in several runs while alone, or a step, or that first meets an untrained peer, is a side of a partition: its join is final, and other disks may have it.
 Adding the missing mass afterwards is the compensation that [W324](W324-joins-across-a-generation.md) removed. Its size depends on which updates preceded the join, which no account records.
 
+**Why no rule is right in all of those.** In one execution, the peer starts after the swarm's first step. In another, it starts before the swarm's update, and is cut off. Both disks and all messages are the same, except for wall clocks.
+In the first, it is a new peer, which must not move the model. In the second, it is a member whose join was final before the update, which must then be divided by its weight too.
+The fix above chooses the first answer where it can take the join back unseen. Where another disk may have the join, the second is the only one that keeps a final entry unchanged.
+
 **Test.** `test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm` in `tests/engine/test_generation_joins.py`. Its cases with updates in two runs are expected to fail.
 `test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_the_trained_swarm_too` has the first attempt's failure.
 

@@ -1,4 +1,4 @@
-# W790: a step counts in only some stripes if the older of two origins has a branch in only some (open)
+# W790: a step counts in only some stripes if the older of two origins has a branch in only some (fixed, except for a stripe that both have)
 
 **Found by.** The fault search, with seed 754162 and the basic faults, `steps` and `size_thresholds`.
 
@@ -21,6 +21,10 @@ but stripes 0 and 1 never had that pair. They had already published the step, wh
 **Effect.** The peers agree, but on a model whose stripes have different steps. If the initial models differ, its stripes come from different networks.
 It takes two first branches with incompatible origins, of which the winner has reached only some stripes. The step counts need not be near the ratio of 2.
 
-**Not fixed.** A stripe would have to discard a branch because of another stripe's merge. That is the single verdict that W283 describes and has not built, and it changes replication and receipts. No fix was tried.
+**Fix.** [One verdict for the whole model](W283-second-origin.md#one-verdict-for-the-whole-model), and a stripe that opens later continues the origin of the first.
 
-**Test.** `test_a_step_counts_in_all_stripes_or_in_none_if_the_older_origin_has_a_branch_in_only_one` in `tests/protocol/test_origins.py` is scripted, and expected to fail. It ends with -49 in one stripe and 1 in the other.
+**Still open.** A peer downloads some stripes of a trained swarm, loses it, opens the others from a model of its own, and outranks that swarm by training. The swarm's steps then remain in the downloaded stripes, with inexact scales.
+No rule can make them whole or absent. They cannot be removed from those stripes, which have only sums. In the others, they are deltas on another network, and their authors have dropped them as final.
+The peer cannot refuse to train either, since it cannot tell this from a swarm that has trained only those stripes, where it must go on.
+
+**Test.** `tests/protocol/test_origins.py`. The open case is expected to fail.

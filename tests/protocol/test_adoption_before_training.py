@@ -19,8 +19,8 @@ def submit_step(swarm, name):
     return swarm.submit_update(name, {"w": np.full(64, 0.5)}, as_step=True).update_id
 
 
-@expect_failure("L417: an adoption moves the origin of its side")
-def test_an_adoption_during_a_partition_does_not_discard_a_sides_steps():
+def train_across_partition():
+    """Return the swarm after the heal, and the update id of each side's step."""
     swarm = create_updated_swarm()
     swarm.network.set_partition("cd")
     swarm.run_rounds(12)
@@ -30,7 +30,17 @@ def test_an_adoption_during_a_partition_does_not_discard_a_sides_steps():
     swarm.run_rounds(5)
     swarm.network.heal()
     swarm.run_rounds(40)
+    return swarm, update_ids
+
+
+def test_an_adoption_during_a_partition_does_not_discard_a_sides_steps():
+    swarm, update_ids = train_across_partition()
     assert all(swarm.devices[name].get_receipt(each).scale for name, each in update_ids.items())
+
+
+@expect_failure("L417: an adoption moves a part of the update into the origin of only its side")
+def test_an_adoption_during_a_partition_does_not_dilute_the_update():
+    swarm, _ = train_across_partition()
     assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(3.5, rel=2e-3)
 
 

@@ -14,6 +14,7 @@ from tests.protocol.support import (
     FixedWorkload,
     add_peer,
     create_swarm,
+    get_node,
     restart_peer,
     wait_until,
 )
@@ -104,7 +105,6 @@ def test_sides_whose_origins_differ_in_one_stripe_are_averaged_in_none():
     assert all(list_scales(swarm, old_steps)) and not any(list_scales(swarm, new_steps))
 
 
-@expect_failure("W283: each stripe compares its own step counts")
 def test_stripes_keep_the_same_origin_at_the_limit_of_the_step_counts():
     swarm, _, _ = create_sides(1, 2)
     # The step reaches only the stripe that its author owns.
@@ -117,7 +117,6 @@ def test_stripes_keep_the_same_origin_at_the_limit_of_the_step_counts():
     assert np.ptp(swarm.devices["a"].get_estimate().tensors["w"]) < 0.01
 
 
-@expect_failure("W790: only a stripe that has branches of both origins discards one")
 def test_a_step_counts_in_all_stripes_or_in_none_if_the_older_origin_has_a_branch_in_only_one():
     swarm, _, _ = create_sides(0, 0)
     # The step reaches only the stripe that its author owns.
@@ -133,6 +132,90 @@ def test_a_step_counts_in_all_stripes_or_in_none_if_the_older_origin_has_a_branc
     swarm.network.heal()
     swarm.run_rounds(40)
     assert np.ptp(swarm.devices["a"].get_estimate().tensors["w"]) < 0.01
+
+
+def save_partial_step(swarm, name, value):
+    """Publish a step only in the stripes that its author owns, and return its update id."""
+    drop_messages(swarm, OfferList)
+    update_id = submit_step(swarm, name, value)
+    swarm.run_rounds(3)
+    assert sorted(each.step_count for each in swarm.devices[name].state.replica.progress) == [0, 1]
+    return update_id
+
+
+def test_a_side_without_a_whole_step_passes_on_its_joined_model_for_the_stripes_that_have_not_trained():
+    swarm = create_old_swarm(OLD_NAMES)
+    save_partial_step(swarm, "b", 0.0)
+    swarm.devices["b"].stop()
+    # "x" has the only other branch of that stripe, and a joined model that would move the other stripe.
+    index = next(index for index, each in enumerate(swarm.devices["a"].state.replica.progress) if each.branches)
+    swarm.network.heal()
+    swarm.network.set_partition(set(OLD_NAMES))
+    for name in NEW_NAMES:
+        add_peer(swarm, name, -50.0, seeds=[each for each in "ax" if each != name])
+    swarm.run_rounds(10)
+    name = next(each for each in NEW_NAMES if get_node(swarm, each).engine._stripes[index].ownership.term)
+    save_partial_step(swarm, name, 0.0)
+    swarm.devices[name].stop()
+    swarm.network.heal()
+    assert_model_becomes(swarm, 1.0)
+
+
+def test_a_later_step_does_not_restore_the_scale_of_a_discarded_one():
+    swarm, _, new_steps = create_sides(2, 1)
+    swarm.network.heal()
+    assert_model_becomes(swarm, 3.0)
+    later_steps = train_peers(swarm, NEW_NAMES, 1)
+    assert all(list_scales(swarm, later_steps)) and not any(list_scales(swarm, new_steps))
+
+
+def test_a_peer_keeps_its_model_until_it_has_every_stripe_of_the_other():
+    swarm, _, new_steps = create_sides(2, 1)
+    swarm.network.heal()
+    for _ in range(400):
+        swarm.run_rounds(0.05)
+        for device in swarm.devices.values():
+            assert np.ptp(device.get_estimate().tensors["w"]) < 0.01
+    assert not any(list_scales(swarm, new_steps))
+
+
+def test_a_stripe_that_a_join_has_moved_continues_the_origin_of_a_first_block_that_has_not_spread():
+    swarm = create_swarm("abcd", workload=FixedWorkload({"w": np.ones(64)}), min_cohort_count=1)
+    set_owner(swarm, "a")
+    # The others get the first block of stripe 0, and not that of stripe 1.
+    swarm.network.set_partition({"a"})
+    update_id = submit_step(swarm, "a", 1.0)
+    wait_until(swarm, lambda: all(each.step_count for each in swarm.devices["a"].state.replica.progress), 40)
+    branch = swarm.devices["a"].state.replica.progress[0].merged
+    record = BranchInstalled(0, branch.header, encode_values(branch.values))
+    swarm.devices["b"].call(lambda core, now: core.node.writer.write_replica_record(record, True))
+    add_peer(swarm, "e", 6.0, seeds=["b"])
+    swarm.run_rounds(15)
+    train_peers(swarm, "bc", 2, 0.0)
+    swarm.network.heal()
+    swarm.run_rounds(40)
+    assert not any(each.get_status().origin_change_count for each in map(swarm.devices.get, "abcd"))
+    assert swarm.devices["a"].get_receipt(update_id).is_scale_exact
+
+
+@expect_failure("W790: an author keeps no copy of a stripe of a step that it has seen published")
+def test_a_first_step_counts_in_all_stripes_or_in_none_if_both_origins_have_one_stripe_of_it():
+    swarm = create_old_swarm(OLD_NAMES)
+    update_id = submit_step(swarm, "a", 1.0)
+    swarm.run_rounds(3)
+    swarm.network.set_partition(set(OLD_NAMES))
+    for name in NEW_NAMES:
+        add_peer(swarm, name, -50.0, seeds=[each for each in "ax" if each != name])
+    swarm.run_rounds(10)
+    # A download of the old side's model has ended after its first stripe.
+    branch = swarm.devices["a"].state.replica.progress[0].merged
+    record = BranchInstalled(0, branch.header, encode_values(branch.values))
+    swarm.devices["x"].call(lambda core, now: core.node.writer.write_replica_record(record, True))
+    swarm.run_rounds(3)
+    train_peers(swarm, NEW_NAMES, 3, 0.0)
+    swarm.network.heal()
+    swarm.run_rounds(40)
+    assert swarm.devices["a"].get_receipt(update_id).scale in (0, 2)
 
 
 @expect_failure("W283: the average of two initializations is no trained model, so one side's steps are dropped")

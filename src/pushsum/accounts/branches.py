@@ -12,7 +12,8 @@ only one run of one peer may extend at a time. A branch records how much of ever
 The merge of two branches is their average, weighted by the steps that each has and the other lacks. Their sum would
 overshoot, because both sides of a partition train towards the same optimum. Two blocks can have the same step, if the
 writer of one stopped before it spread. Such a step counts once, and gives its branches no weight.
-If their origins are incompatible, the merge is one of them, and lists the other's steps as discarded.
+Peers exchange no branches with incompatible origins (`replication/origin_switch.py`). If disk format 3 has left such
+branches, or a third has linked them, the merge is one of them, and lists the other's steps as discarded.
 
 All values are immutable, so a caller detects a change by identity.
 """
@@ -90,8 +91,9 @@ class StepBlock:
     increments: bytes = b""
     # None if it has no steps, or is of disk format 3.
     cohort: Cohort | None = None
-    # `BranchOrigin.model_sketch`, if its parent has no steps.
+    # Those of the `BranchOrigin`, if its parent has no steps.
     model_sketch: ModelSketch = ()
+    estimate_sketch: ModelSketch = ()
 
     def compress_manifest(self, parent: Manifest) -> "StepBlock":
         rest, increments = encode_increments(self.manifest, parent)
@@ -203,6 +205,12 @@ class Progress:
     def count_labels(self, author_id: int) -> int:
         return self.manifest.count_labels(author_id, 0, self.manifest.get_stop(author_id))
 
+    def has_step(self, author_id: int, stop: int) -> bool:
+        """Return whether any part of the step with that label counts."""
+        if self.merged is None or self.merged.header.discarded.count_labels(author_id, stop - 1, stop):
+            return False
+        return self.manifest.touched.count_labels(author_id, stop - 1, stop) > 0
+
     def find_unreached(self, heads: Heights) -> Heights:
         """Return those of `heads` that no branch has."""
         headers = [branch.header for branch in self.branches.values()]
@@ -249,6 +257,7 @@ class Progress:
         origin = parent.header.origin
         if origin is not None and block.manifest and not parent.header.manifest:
             origin = replace(origin, first_step=find_first_step(block.manifest), model_sketch=block.model_sketch)
+            origin = replace(origin, estimate_sketch=block.estimate_sketch)
         divisor = block.divisor if block.manifest else parent.header.divisor
         statistics = parent.header.row_statistics
         if projector is not None and len(mass):
@@ -386,13 +395,19 @@ def _average_branches(first: Branch, second: Branch, fraction: float) -> Branch:
     headers, discarded = (first.header, second.header), first.header.discarded | second.header.discarded
     for each in headers if discarded else ():
         discarded = subtract_labels(discarded, each.counted)
-    origins = [each.origin for each in headers if each.origin is not None]
-    origin = min(origins, key=lambda each: (each.first_step, each.digest)) if len(origins) == len(headers) else None
+    # A branch without steps has no age.
+    origins = [each.origin for each in sorted(headers, key=_compute_age_key) if each.origin is not None]
+    origin = origins[0] if len(origins) == len(headers) else None
     manifest = first.header.manifest | second.header.manifest
     cohorts = unite_cohorts(first.header.cohorts + second.header.cohorts)
     header = replace(heavier, totals=totals, manifest=manifest, origin=origin, discarded=discarded)
     header = replace(header, cohorts=cohorts, authors=first.header.authors.merge(second.header.authors))
     return Branch(header, _round_like(values, first.values))
+
+
+def _compute_age_key(header: BranchHeader) -> tuple[bool, tuple[int, int], int]:
+    origin = header.origin or BranchOrigin(0, ())
+    return not header.manifest, origin.first_step, origin.digest
 
 
 def _add_mass(values: Array, mass: Float64Array, divisor: float) -> Array:

@@ -4,7 +4,7 @@ See journal/bugs/W283-second-origin.md.
 """
 
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Annotated
 
 import numpy as np
@@ -13,7 +13,7 @@ from pushsum.accounts.author_log import Label
 from pushsum.accounts.layout import MAX_STRIPE_COUNT
 from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.parts import Part
-from pushsum.accounts.sums import Identifier, compute_model_digest
+from pushsum.accounts.sums import Height, Identifier, compute_model_digest
 from pushsum.base.arrays import Array
 from pushsum.base.constraints import MaxLength
 from pushsum.codec.random_bits import generate_random_words
@@ -35,8 +35,15 @@ class BranchOrigin:
     sketch: Sketch
     # The least label in the first block, and its author. A label is the wall time of its run, in all stripes alike.
     first_step: tuple[Label, Identifier] = (0, 0)
-    # The `sketch` of every stripe, so that all stripes judge two origins alike. The first block with steps sets it.
+    # The `sketch` of every stripe when the first one began to train. The first block with steps sets it.
     model_sketch: ModelSketch = ()
+    # Likewise with the plain updates, if there were any. An adoption moves a part of those into the joined models.
+    estimate_sketch: ModelSketch = ()
+
+    def select_stripe(self, stripe_index: int) -> "BranchOrigin":
+        """Return the origin with only that stripe's part of `model_sketch` and `estimate_sketch`."""
+        selected = slice(stripe_index, stripe_index + 1)
+        return replace(self, model_sketch=self.model_sketch[selected], estimate_sketch=self.estimate_sketch[selected])
 
     @classmethod
     def from_values(cls, values: Array) -> "BranchOrigin":
@@ -53,11 +60,37 @@ class BranchOrigin:
         return cls(compute_model_digest(values.data), tuple(sums.tolist()))
 
 
+@dataclass(frozen=True, slots=True)
+class OriginClaim:
+    """What decides between two peers' whole models."""
+
+    # By stripe index. None if the stripe has no branch, or one of an earlier release.
+    origins: Annotated[tuple[BranchOrigin | None, ...], MaxLength(MAX_STRIPE_COUNT)]
+    # The least `BranchOrigin.first_step`, and a combination of the digests, of the stripes with steps.
+    first_step: tuple[Label, Identifier]
+    digest: Identifier
+    # The least of any stripe.
+    step_count: Height
+    # The most stripes that have steps of one author. Stripes from several origins, or with a part of a step, have few.
+    common_stripe_count: Height
+
+    def conflicts_with(self, other: "OriginClaim") -> bool:
+        return not all(map(are_compatible, self.origins, other.origins))
+
+    def outranks(self, other: "OriginClaim") -> bool:
+        if self.common_stripe_count != other.common_stripe_count:
+            return self.common_stripe_count > other.common_stripe_count
+        return is_first_kept(self, self.step_count, other, other.step_count)
+
+
 def are_compatible(first: BranchOrigin | None, second: BranchOrigin | None) -> bool:
     """Return whether branches with these origins may be averaged. That of an upgraded model is None, for unknown."""
     if first is None or second is None:
         return True
-    return _are_close(first.sketch, second.sketch) and all(map(_are_close, first.model_sketch, second.model_sketch))
+    if not (first.model_sketch and second.model_sketch):
+        return _are_close(first.sketch, second.sketch)
+    pairs = (first.model_sketch, second.model_sketch), (first.estimate_sketch, second.estimate_sketch)
+    return any(left and right and all(map(_are_close, left, right)) for left, right in pairs)
 
 
 def _are_close(first: Sketch, second: Sketch) -> bool:
@@ -65,11 +98,13 @@ def _are_close(first: Sketch, second: Sketch) -> bool:
     return all(abs(left - right) <= limit for left, right in zip(first, second, strict=False))
 
 
-def is_first_kept(first: BranchOrigin, first_step_count: int, second: BranchOrigin, second_step_count: int) -> bool:
+def is_first_kept(
+    first: BranchOrigin | OriginClaim, first_step_count: int, second: BranchOrigin | OriginClaim, second_step_count: int
+) -> bool:
     """Choose one of two incompatible origins. Weights play no part, so a heavy newcomer has no advantage.
 
     Age alone would let one early trial, or one wrong clock, erase any amount of training. Step counts alone would let
-    the stripes choose differently between two sides that have trained equally long.
+    peers choose differently between two sides that have trained equally long.
     """
     if (first.first_step, first.digest) <= (second.first_step, second.digest):
         return second_step_count <= _MAX_STEP_COUNT_RATIO * first_step_count

@@ -244,6 +244,8 @@ class BranchInstalled:
     data: bytes
     # Only in disk format 3, whose headers lack them: by stop, the divisors of the blocks with this peer's steps.
     divisors: dict[int, float] = field(default_factory=dict)
+    # Whether it has another origin, and replaces all branches of the stripe.
+    is_replacement: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -492,11 +494,14 @@ def _apply_step_record(
             manifest = progress.branches[block.head.chain_id].header.manifest
             divisors = log.map_block_divisor(manifest, block.divisor, state.peer_id)
             _set_progress(state, index, progress, block.head.chain_id, divisors, is_own=is_own)
-        case BranchInstalled(_, header, data, divisors):
+        case BranchInstalled(_, header, data, divisors, is_replacement):
             dtype = np.dtype(state.schema.estimate_dtype)
             values = decode_branch_values(data, stripe.bounds, dtype) if data else state.compute_origin(index)
             header = header if data else replace(header, origin=BranchOrigin.from_values(values))
-            installed = progress.install_branch(Branch(header, values))
+            installed = (Progress({}) if is_replacement else progress).install_branch(Branch(header, values))
+            if is_replacement:
+                state.progress[index] = progress = installed
+                state.step_logs[index] = log = log.record_origin_change().mark_replicated()
             if installed.count_labels(state.peer_id) > progress.count_labels(state.peer_id):
                 state.step_logs[index] = step_remainder.keep_branch_rows(
                     log,

@@ -2,7 +2,7 @@
 
 A saved step never changes. It can become stale only until its first upload in any stripe, so a stale step is in no sum.
 An upload starts at the stop that the replica has, so a dropped step leaves no gap, and an author's labels in a branch
-are one range, apart from the gaps of `labels.py`.
+are one range, apart from the gaps of `labels.py`, and those after a change of origin.
 Only a step that is lent to a batch of slow trainers can be published after later ones.
 In pairs, a block can have only a part of an entry. The entry then stays, and its rest precedes all later steps.
 """
@@ -173,7 +173,9 @@ class StepLog:
         if rests := first.list_rests(manifest):
             return [entry for entry in entries if entry.stop <= rests[0].stop], rests[0]
         lent_stops = [entry.stop for entry in self.entries[:lent_count] if entry.author_id == author_id]
-        if (start := max([manifest.get_stop(author_id), first.gap_stop, *lent_stops])) >= first.stop:
+        # A receipt shows a published step as discarded by the absence of its label.
+        min_start = first.start if self.origin_change_count else 0
+        if (start := max([manifest.get_stop(author_id), first.gap_stop, min_start, *lent_stops])) >= first.stop:
             return [first], Part(author_id, first.start, first.stop)
         return entries, Part(author_id, start, entries[-1].stop)
 

@@ -405,7 +405,8 @@ class ShareCore:
         index = receipt.update_index
         if (label := self.state.receipts.find_step_label(index)) is not None:
             kept_fraction = self.node.engine.steps.compute_kept_fraction(index, *label)
-            receipt = replace(receipt, scale=receipt.scale * kept_fraction)
+            is_exact = receipt.is_scale_exact and kept_fraction in (0, 1)
+            receipt = replace(receipt, scale=receipt.scale * kept_fraction, is_scale_exact=is_exact)
         is_retained = receipt.generation == self.state.generation_number and receipt.scale != 0
         upgrade = self.node.upgrade
         is_open = upgrade.is_update_open(index) or upgrade.is_update_unknown(index)

@@ -73,11 +73,14 @@ class Steps:
         return state.joins[state.join_id].step_weight or to_float(state.weight_units)
 
     def compute_kept_fraction(self, update_index: int, author_id: int, stop: int) -> float:
-        """Return the fraction of a published step, which has that label, that no merge has discarded."""
+        """Return the fraction of a published step, which has that label, that no other origin has replaced."""
         state = self._context.state
         is_discarded = [
-            bool(each.merged and each.merged.header.discarded.count_labels(author_id, stop - 1, stop))
-            for each in state.progress
+            bool(log.origin_change_count or (progress.merged and progress.merged.header.discarded))
+            and log.find_entry(update_index) is None
+            and log.find_factor(update_index) != 0
+            and not progress.has_step(author_id, stop)
+            for progress, log in zip(state.progress, state.step_logs, strict=True)
         ]
         if not any(is_discarded):
             return 1.0

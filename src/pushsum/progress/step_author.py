@@ -378,7 +378,7 @@ class StepAuthor:
         """The first upload commits all stripes, so it waits until the step's origin and age can be judged."""
         context = self._context
         if entry.has_other_origin:
-            return not entry.base_block_count and counts_in_any_stripe(context.state, entry)
+            return counts_in_any_stripe(context.state, entry)
         if context.clock.is_recent(entry.saved_at):
             is_usable = context.clock.mixed_at is not None
         else:

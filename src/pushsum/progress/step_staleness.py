@@ -24,11 +24,9 @@ def is_committed(state: ReplicaState, entry: StepEntry) -> bool:
 
 
 def counts_in_any_stripe(state: ReplicaState, entry: StepEntry) -> bool:
-    """Return whether a stripe has published the step, and no merge has discarded it there."""
+    """Return whether a stripe has published the step, and no other origin has replaced it there."""
     return any(
-        progress.merged is not None
-        and log.has_published(entry.update_indexes[0])
-        and not progress.merged.header.discarded.count_labels(entry.author_id, entry.stop - 1, entry.stop)
+        log.has_published(entry.update_indexes[0]) and progress.has_step(entry.author_id, entry.stop)
         for progress, log in zip(state.progress, state.step_logs, strict=True)
     )
 
@@ -45,11 +43,11 @@ def is_discarded(state: ReplicaState, entry: StepEntry) -> bool:
 def has_lost_origin(state: ReplicaState, entry: StepEntry) -> bool:
     """Return whether the stripe of `entry` must give up that committed step for its origin.
 
-    Before its first block, each stripe compares the step's model with its own origin, and a join can have moved only
-    some of those. The step then stays while any stripe has it, or may yet publish it.
+    A join can have moved only some stripes before their first blocks, and two origins can have a stripe in common.
+    The step therefore stays while any stripe has it, or may yet publish it.
     """
-    if not entry.has_other_origin or entry.base_block_count:
-        return entry.has_other_origin
+    if not entry.has_other_origin:
+        return False
     entries = (log.find_entry(entry.update_indexes[0]) for log in state.step_logs)
     return all(each is None or each.has_other_origin for each in entries) and not counts_in_any_stripe(state, entry)
 

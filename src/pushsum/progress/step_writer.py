@@ -8,7 +8,6 @@ from weakref import ref
 
 from pushsum.accounts.branches import BranchHead, StepBlock
 from pushsum.accounts.cohorts import Cohort, find_peak_weight
-from pushsum.accounts.origins import BranchOrigin, Sketch
 from pushsum.accounts.step_remainder import MAX_REMAINDER_GAIN
 from pushsum.accounts.sums import Sum, encode_mass
 from pushsum.aggregation.collector import Collector
@@ -139,7 +138,7 @@ class StepWriter(Collector):
 
     def transfer_chain(self, successor: Contact) -> None:
         """Let `successor` extend this peer's chain. Every new chain adds a row to each later branch."""
-        if self._find_own_head() is not None:
+        if self._replica.find_own_head() is not None:
             self._write_block(successor.incarnation, Sum(), 1.0)
 
     @property
@@ -432,17 +431,6 @@ class StepWriter(Collector):
         )
         return compute_divisor(active_weight, active_count, context.state.join_totals, cohort_count, new_count)
 
-    def _sketch_origin(self, stripe_index: int) -> Sketch:
-        state = self._context.state
-        if (progress := state.progress[stripe_index]).branches:
-            return progress.origin.sketch if progress.origin else ()
-        has_model = state.generation_number or state.get_weight_units(stripe_index)
-        return BranchOrigin.from_values(state.compute_origin(stripe_index)).sketch if has_model else ()
-
-    def _find_own_head(self) -> BranchHead | None:
-        heads = (branch.header.head for branch in self._replica.progress.branches.values())
-        return next((head for head in heads if head.writer_id == self._context.incarnation), None)
-
     def _write_block(
         self,
         writer_id: int,
@@ -451,7 +439,7 @@ class StepWriter(Collector):
         projection: Projection | None = None,
         cohort: Cohort | None = None,
     ) -> None:
-        context, previous = self._context, self._find_own_head()
+        context, previous = self._context, self._replica.find_own_head()
         chain_id, height = (previous.chain_id, previous.height) if previous else (context.rng.getrandbits(63), 0)
         head, parents = BranchHead(chain_id, height + 1, writer_id), self._replica.progress.heads
         mass, values, bounds = total.mass, total.mass, context.state.stripes[self._stripe_index].bounds
@@ -462,6 +450,4 @@ class StepWriter(Collector):
         block = StepBlock(
             head, parents, total.manifest, total.header.weight_units, divisor, grids, projection, cohort=cohort
         )
-        if not self._replica.progress.manifest:
-            block = replace(block, model_sketch=tuple(map(self._sketch_origin, range(len(context.state.stripes)))))
         self._replica.save_own_step_block(block, encode_mass(values, bounds))

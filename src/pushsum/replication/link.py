@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from pushsum.base.limits import BoundedDict
 from pushsum.overlay.clock import Clock
+from pushsum.replication.origin_switch import OriginSwitch
 from pushsum.replication.slow_sources import SlowSources
 from pushsum.roster.context import Context
 from pushsum.rpc.calls import Request, RequestState
@@ -144,3 +145,4 @@ class Link:
         self.uplink = Uplink(context.clock, is_slow, lambda: context.calls.upload_meter.load.bytes_per_s)
         self.downlink = Downlink(context.clock, is_slow)
         self.slow_sources = SlowSources(context)
+        self.origin_switch = OriginSwitch(context)

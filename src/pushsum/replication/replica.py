@@ -14,6 +14,7 @@ from weakref import ref
 
 from pushsum.accounts.account import AccountForkError, AccountHeader, AccountSet, Block, Head
 from pushsum.accounts.branches import BranchHead, BranchHeader, ChainTotal, Progress, StepBlock
+from pushsum.accounts.first_blocks import add_sketches
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.records import (
     AccountInstalled,
@@ -61,9 +62,10 @@ class Replica:
         self._context = context
         self._neighbors = neighbors
         self._stripe = context.state.stripes[stripe_index]
-        self._server = ReplicaServer(context, link.uplink, stripe_index)
+        self._server = ReplicaServer(context, link, stripe_index)
         self._rescuer = Rescuer(context, stripe_index)
         self._downlink, self._slow_sources = link.downlink, link.slow_sources
+        self._origin_switch = link.origin_switch
         self._first_download = FirstDownload(context, neighbors, stripe_index)
         self._call: Call[CallBody] | None = None
         # The neighbors that are ahead, and the replica and the neighbors' revision for which that was computed.
@@ -163,8 +165,16 @@ class Replica:
 
     def save_own_step_block(self, block: StepBlock, data: bytes) -> None:
         assert block.parents == self.progress.heads, "an owner's step block merges all branches"
+        if not self.progress.manifest:
+            block = add_sketches(self._context.state, self._stripe.index, block)
         self._save_step_block(block.compress_manifest(self.progress.manifest), data, is_own=True)
         self._context.counters["step_blocks_settled"] += 1
+
+    def find_own_head(self) -> BranchHead | None:
+        """Return the head of the chain that this run may extend."""
+        heads = (branch.header.head for branch in self.progress.branches.values())
+        own_heads = (each for each in heads if each.writer_id == self._context.incarnation)
+        return next((each for each in own_heads if each.chain_id not in self._origin_switch.dropped_chain_ids), None)
 
     def open_branch(self) -> None:
         """Fix the model from which the swarm trains. It has no step weight, so any trained branch outweighs it."""
@@ -252,6 +262,7 @@ class Replica:
     def _end_call(self) -> None:
         self._call = self._compared = None
         self._downlink.release(self._stripe.index)
+        self._origin_switch.release_download(self._stripe.index)
 
     def _find_unreached(self, version: Version) -> Version:
         if not version.rival_ids and self.version.has_reached(version):
@@ -259,7 +270,7 @@ class Replica:
         rivals = self._context.state.rivals.get(self._stripe.index, {})
         return Version(
             self.accounts.find_unreached(version.heights),
-            self.progress.find_unreached(version.heads),
+            self._origin_switch.remove_ignored(self.progress.find_unreached(version.heads)),
             tuple(key for key in version.rival_ids if key not in rivals),
         )
 
@@ -281,6 +292,9 @@ class Replica:
         request = CatchUpRequest(
             self._stripe.index, self.version, missing, self._has_fork, digest, is_slow, needs_small_reply
         )
+        if (claim := self._origin_switch.build_request_claim(self._stripe.index, source.versions)) is not None:
+            accepts_model = self._origin_switch.try_reserve_download(self._stripe.index)
+            request = replace(request, claim=claim, accepts_model=accepts_model)
         self._call, self._has_fork = self._context.calls.start_call(source.contact, request), False
 
     def _expects_direct_source(self, source: Neighbor) -> bool:
@@ -331,7 +345,8 @@ class Replica:
             self._has_fork = True
         except ProtocolError as error:
             self._context.refuse_peer(call.contact, error)
-        if self.version == previous:
+        # Ignored heads stay on record, so that the requests of all stripes have a claim.
+        if self.version == previous and self._find_unreached(self._requested):
             self._neighbors.discard_version(call.contact.peer_id, self._stripe.index, self._requested)
 
     def _report_fork(self, evidence: str) -> None:
@@ -340,6 +355,12 @@ class Replica:
         self._context.counters["account_forks"] += 1
 
     def _install_reply(self, reply: CatchUpReply, payloads: list[bytes]) -> None:
+        if reply.claim is not None:
+            self._origin_switch.install_model(self._stripe.index, reply.claim, reply.model_branches, payloads)
+            return
+        self._origin_switch.ignore_heads(reply.outranked_heads)
+        if any(self._origin_switch.is_conflict(self._stripe.index, each) for each in reply.branches):
+            return
         expected_count = len(reply.step_blocks) + len(reply.branches) + len(reply.blocks)
         expected_count += sum(each.payload_count for each in reply.accounts)
         if len(payloads) != expected_count:

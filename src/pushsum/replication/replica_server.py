@@ -1,13 +1,16 @@
 """Answers the catch-up requests for one stripe: with recent blocks if they suffice, and otherwise with whole states."""
 
 import math
+from dataclasses import replace
 from functools import partial
 
 from pushsum.accounts.account import Account, Block, Head
 from pushsum.accounts.branches import Branch, BranchHead, StepBlock
+from pushsum.accounts.origins import OriginClaim
 from pushsum.accounts.sums import Heights, Lane
 from pushsum.accounts.value_grid import encode_branch_values, estimate_branch_size_bytes
-from pushsum.replication.link import Uplink
+from pushsum.accounts.version import Version
+from pushsum.replication.link import Link
 from pushsum.replication.packed_models import ModelPacker
 from pushsum.replication.recent_blocks import RecentBlocks, find_account_blocks, find_step_blocks
 from pushsum.roster.context import Context
@@ -26,9 +29,9 @@ _ENCODING_RETENTION_ROUNDS = 1
 
 
 class ReplicaServer:
-    def __init__(self, context: Context, uplink: Uplink, stripe_index: int) -> None:
+    def __init__(self, context: Context, link: Link, stripe_index: int) -> None:
         self._context = context
-        self._uplink = uplink
+        self._uplink, self._origin_switch = link.uplink, link.origin_switch
         self._stripe = stripe = context.state.stripes[stripe_index]
         state = context.state
         self.recent_blocks = RecentBlocks[Block](
@@ -44,9 +47,19 @@ class ReplicaServer:
         self._encodings = ExpiringCache[tuple[Head | BranchHead, bool], list[bytes]](_MAX_ENCODING_COUNT, 0)
 
     def handle_request(self, request: Request[CallBody], body: CatchUpRequest) -> None:
+        outranked_heads: Heights = {}
+        if body.claim and (claim := self._origin_switch.build_claim(self._stripe.index)).conflicts_with(body.claim):
+            if not body.claim.outranks(claim):
+                self._send_model(request, body, claim)
+                return
+            outranked_heads = self._context.state.progress[self._stripe.index].heads
+            # The accounts of a trained stripe lack the joined models, which a caller without a branch needs.
+            is_trained = body.known.heads or not outranked_heads
+            body = body if is_trained else replace(body, missing=Version())
         origin = self.origin if self.origin and not body.known.heads else None
         origin = origin if origin and origin.digest == body.origin_digest else None
-        step_blocks, branches = self._select_progress(body, {origin.chain_id: 1} if origin else body.known.heads)
+        known = {origin.chain_id: 1} if origin else body.known.heads
+        step_blocks, branches = ([], []) if outranked_heads else self._select_progress(body, known)
         blocks, accounts = self._select_accounts(body)
         has_rivals = not (blocks or accounts) and bool(accounts := self._select_rival(body))
         block_size_bytes = sum(len(data) for _, data in (*step_blocks, *blocks))
@@ -66,7 +79,38 @@ class ReplicaServer:
             tuple(each.build_header() for each in accounts),
             origin if step_blocks else None,
             has_rivals,
+            outranked_heads,
         )
+        self._send_reply(request, body, reply, payloads, is_large=is_large)
+
+    def advance(self) -> None:
+        self._uplink.advance()
+        self._encodings.remove_expired(self._context.clock.now)
+
+    def _send_model(self, request: Request[CallBody], body: CatchUpRequest, claim: OriginClaim) -> None:
+        is_accepted = body.accepts_model and not body.needs_small_reply
+        if not (is_accepted and self._uplink.try_admit(request.sender.peer_id, self._stripe.index)):
+            request.refuse()
+            return
+        branches, stripes = self._origin_switch.list_model_branches(), self._context.state.stripes
+        payloads = [
+            encode_branch_values(branch.values, stripe.bounds)
+            for stripe in stripes
+            for branch in branches[stripe.index]
+        ]
+        headers = tuple(tuple(branch.header for branch in each) for each in branches)
+        reply = CatchUpReply((), (), (), (), claim=claim, model_branches=headers)
+        self._send_reply(request, body, reply, payloads, is_large=True)
+
+    def _send_reply(
+        self,
+        request: Request[CallBody],
+        body: CatchUpRequest,
+        reply: CatchUpReply,
+        payloads: list[bytes],
+        *,
+        is_large: bool,
+    ) -> None:
         if is_large:
             self._uplink.record_download(request, is_caller_slow=body.is_slow)
         # A smaller download takes mostly round trips, in which the link is idle.
@@ -74,10 +118,6 @@ class ReplicaServer:
             self._uplink.queue_reply(partial(request.send_reply, reply, payloads), size_bytes)
         else:
             request.send_reply(reply, payloads)
-
-    def advance(self) -> None:
-        self._uplink.advance()
-        self._encodings.remove_expired(self._context.clock.now)
 
     def _encode_state(self, state: Account | Branch) -> list[bytes]:
         clock, bounds = self._context.clock, self._stripe.bounds

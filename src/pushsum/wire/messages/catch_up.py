@@ -1,10 +1,11 @@
 """The calls with which a replica fetches what it lacks."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from pushsum.accounts.account import AccountHeader, Block
 from pushsum.accounts.branches import BranchHeader, StepBlock
-from pushsum.accounts.sums import Identifier
+from pushsum.accounts.origins import OriginClaim
+from pushsum.accounts.sums import Heights, Identifier
 from pushsum.accounts.version import Version
 from pushsum.base.constraints import StripeIndex
 
@@ -22,6 +23,10 @@ class CatchUpRequest:
     is_slow: bool = False
     # Whether the sender expects a cheaper source for a large reply, which is then refused.
     needs_small_reply: bool = False
+    # Set if the receiver may have another origin. See `replication/origin_switch.py`.
+    claim: OriginClaim | None = None
+    # Whether the reply may be the whole model. Only one of the sender's open requests allows that.
+    accepts_model: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -45,3 +50,8 @@ class CatchUpReply:
     origin: Origin | None = None
     # Whether `accounts` are rivals, which the sender does not count.
     has_rivals: bool = False
+    # The sender's heads, if the request's claim conflicts with its own and outranks it.
+    outranked_heads: Heights = field(default_factory=dict)
+    # If the sender's own outranks that instead: its claim and the branches of each stripe, which have all payloads.
+    claim: OriginClaim | None = None
+    model_branches: tuple[tuple[BranchHeader, ...], ...] = ()
