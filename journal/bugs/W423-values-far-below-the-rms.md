@@ -1,11 +1,26 @@
-# W423: values far below their tensor's RMS are not kept (open)
+# W423: values far below their tensor's RMS are not kept (narrowed)
 
 **Found by.** These were documented limits, which a language model listed among the known bugs.
 
 **Cause.** A masked sum adds integers on one grid for each tensor, which follows the tensor's RMS. Each form below is within the rounding error of its tensor, but not of the value itself.
 
-| Form | Why it is open | Expected failure |
-|---|---|---|
-| A value under about 1e-11 of the RMS is lost, also in a small tensor. | Members must share each value's grid before they mask it. A grid for each value would show the aggregator the magnitude of every member's values. One grid for all of float64 takes about 2,100 bits a value. That is affordable only for tensors of a few values, and was not tried. | `test_small_tensor_stays_exact` |
-| A compressed step adds noise to pruned weights. | The rotation spreads the error over all values, and masks hide which ones every member has left alone. A value of 0 does not show it either, since a new layer starts at 0. A masked count for each value would take 4 bits beside the upload's 5 or 6. Not tried. `compress_steps=False` keeps them. | `test_a_compressed_step_leaves_pruned_weights_unchanged` |
-| A step makes a tiny variance negative, in a matrix or a long vector whose name does not mark it. | The core guesses a tensor's role. Taking every positive matrix for a variance would cost it 24 more bits a value. The fix is a role in the schema, which changes signed documents. Not tried. | `test_steps_keep_the_tiny_values_of_a_positive_matrix_positive` |
+| Form | State |
+|---|---|
+| A step makes a tiny variance negative, in a matrix or a long vector whose name does not mark it. | Fixed for a tensor whose values are all positive, some under a quarter of their RMS. Its steps get the fine grid, are rounded up, and are not compressed. |
+| A compressed step adds noise to pruned weights. | Fixed if the step keeps zeros in a sixteenth of a matrix, in runs of 64 values that also have a weight and a change. That step is not compressed. |
+| A value under about 1e-11 of the RMS is lost, also in a small tensor. | Open. |
+
+The fixes are in `progress/small_values.py`. They read the model, so they need no role in the schema.
+
+**Cost.** Such a model's steps take the bytes of uncompressed ones, and a variance 24 more bits a value. Other models pay for a sample of 256 to 512 runs in each segment.
+
+**Why the rest stays.**
+
+- A padding row, whole pruned rows, and a variance that still has zeros hold the same values and steps as a table that starts at 0 and whose rare rows have not trained yet. Only the application knows the difference.
+  Keeping all of those exact would leave every such table uncompressed. `compress_steps=False`, or the tensor's name, tells them apart.
+- Members must share each value's grid before they mask it. A grid for each value would show the aggregator the magnitude of every member's values, which the masks promise to hide.
+  One grid for all of float64 takes about 2,100 bits a value, and was not tried. The promised tolerance is relative to the tensor, and holds.
+
+**Rejected.** A block could keep the zeros that no member has changed, with one bit in each offer. But the grid of a large model's values makes zeros by chance, which every step changes.
+
+**Test.** `tests/engine/test_step_rounding.py`. A padding row's case there, and `test_small_tensor_stays_exact`, are expected to fail.

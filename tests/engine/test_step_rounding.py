@@ -46,21 +46,41 @@ def test_the_estimate_is_the_sum_of_all_steps_once_training_stops(compress):
     assert measure_error(training, TABLE) < 1e-3
 
 
+def create_training(monkeypatch, matrix):
+    """The model has `matrix`, and ones elsewhere."""
+    model = np.ones(SCHEMA.size, np.float32)
+    model[MATRIX] = matrix
+    monkeypatch.setattr("tests.engine.swarm.Node.create_marker", lambda _: model)
+    return Training(3, step_rows="all"), model
+
+
+def test_a_compressed_step_leaves_pruned_weights_unchanged(monkeypatch):
+    training, _ = create_training(monkeypatch, np.resize([0, 1, 0, -1], MATRIX.stop - MATRIX.start))
+    delta = training.rng.standard_normal(SCHEMA.size, np.float32)
+    delta[::2] = 0
+    assert not publish_steps(training, delta, 2)[MATRIX][::2].any()
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="W423: the rotation spreads the noise over all values")
-def test_a_compressed_step_leaves_pruned_weights_unchanged():
+def test_a_compressed_step_leaves_any_value_unchanged_that_no_trainer_has_changed():
     training = Training(3, step_rows="all")
     delta = training.rng.standard_normal(SCHEMA.size, np.float32)
     delta[::2] = 0
     assert not publish_steps(training, delta, 1)[MATRIX][::2].any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W423: only its name marks a matrix as a variance")
-def test_steps_keep_the_tiny_values_of_a_positive_matrix_positive(monkeypatch):
-    variances = np.ones(SCHEMA.size, np.float32)
-    variances[MATRIX] = np.geomspace(1, 1e-9, MATRIX.stop - MATRIX.start)
-    monkeypatch.setattr("tests.engine.swarm.Node.create_marker", lambda _: variances)
-    training = Training(3, step_rows="all")
-    for node in training.nodes:
-        training.save_step(node, -0.5 * variances, compress=False)
-    training.wait_until_published()
-    assert (training.nodes[0].engine.get_estimate()[MATRIX] > 0).all()
+@pytest.mark.parametrize("compress", [False, True])
+def test_steps_keep_the_tiny_values_of_a_positive_matrix_positive(monkeypatch, compress):
+    training, variances = create_training(monkeypatch, np.geomspace(1, 1e-9, MATRIX.stop - MATRIX.start))
+    for round_index in (1, 2):
+        for node in training.nodes:
+            training.save_step(node, -(0.5**round_index) * variances, compress=compress)
+        training.wait_until_published()
+        assert (training.nodes[0].engine.get_estimate()[MATRIX] > 0).all()
+
+
+@pytest.mark.parametrize("value", [0.0, 1.0])
+def test_steps_on_a_constant_matrix_are_compressed(monkeypatch, value):
+    training, _ = create_training(monkeypatch, value)
+    training.submit_step(training.nodes[0], scale=0.01)
+    assert all(log.entries[0].rms for log in training.nodes[0].state.step_logs)

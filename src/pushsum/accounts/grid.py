@@ -82,12 +82,9 @@ def _get_scales(state: ReplicaState, stripe_index: int) -> _Scales | None:
     return cache[key]
 
 
-def compute_training_steps(
-    state: ReplicaState, stripe_index: int, mass: Float64Array, rms: Float64Array
-) -> Float64Array:
-    """Return the largest step for each segment of the `mass` of a training step, whose tensors have this `rms`."""
-    branch = state.progress[stripe_index].merged
-    return _refine_steps(state, stripe_index, rms * _TRAINING_STEP_RATIO, branch.values if branch else np.abs(mass))
+def compute_training_steps(rms: Float64Array, is_fine: Array) -> Float64Array:
+    """Return the largest step for each segment of a training step, whose tensors have this `rms`."""
+    return rms * np.where(is_fine, _TRAINING_STEP_RATIO * _FINE_STEP_RATIO, _TRAINING_STEP_RATIO)
 
 
 def find_updated_segments(stripe: Stripe, mass: Float64Array, steps: Float64Array) -> bytes:

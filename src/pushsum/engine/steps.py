@@ -20,6 +20,7 @@ from pushsum.compression.rows import MIN_MODEL_SIZE
 from pushsum.engine.stripe import StripeInstance
 from pushsum.errors import StepQueueFullError
 from pushsum.progress.activity import Activity, is_untrained
+from pushsum.progress.small_values import may_compress
 from pushsum.progress.step_author import MIN_PRIVATE_MEMBER_COUNT
 from pushsum.progress.step_compression import fits_levels
 from pushsum.progress.step_staleness import drop_step, is_committed
@@ -154,6 +155,7 @@ class Steps:
         context, state, weight_units = self._context, self._context.state, to_units(step_weight)
         bounds = state.schema.bounds
         compress = compress and context.settings.mixing != "pairs" and state.schema.size >= MIN_MODEL_SIZE
+        compress = compress and may_compress(state, delta)
         is_sparse = compress and context.settings.step_rows == "sparse" and not needs_all_rows
         has_remainders = [
             can_move_remainder(log) and (not is_sparse or is_remainder_overdue(log)) for log in state.step_logs

@@ -25,6 +25,7 @@ from pushsum.codec.masked_sums import measure_extent
 from pushsum.compression.projection import Projection, get_projector
 from pushsum.compression.rows import get_row_layout
 from pushsum.progress.activity import Activity, Announcer
+from pushsum.progress.small_values import find_variance_segments
 from pushsum.progress.step_compression import draw_row_counts, encode_levels, predict_sparse_rms, project_upload
 from pushsum.progress.step_staleness import (
     counts_in_any_stripe,
@@ -137,14 +138,14 @@ class StepAuthor:
     ) -> None:
         """Log `mass`. `rms` and `peaks` are those of each segment's whole tensor. `upload_rms` is `StepEntry.rms`."""
         context, index, bounds = self._context, self._stripe.index, self._stripe.bounds
-        steps = np.maximum(compute_training_steps(context.state, index, mass, rms), peaks * _MIN_STEP_RATIO)
+        branch = self._replica.progress.merged
+        is_fine = self._find_fine_segments(branch.values if branch else np.abs(mass))
+        steps = np.maximum(compute_training_steps(rms, is_fine), peaks * _MIN_STEP_RATIO)
         if upload_rms:
             is_compressible = get_row_layout(context.state.schema, self._stripe).is_compressible
             steps = np.where(is_compressible, rms * _COMPRESSED_STEP_RATIO, steps)
         steps = np.ldexp(0.5, np.frexp(np.maximum(steps, _MIN_STEP))[1])
-        branch = self._replica.progress.merged
-        is_upward = find_fine_segments(context.state, index, branch.values if branch else np.abs(mass))
-        rounded = round_to_fixed_point(mass, bounds, steps, context.rng, is_upward)
+        rounded = round_to_fixed_point(mass, bounds, steps, context.rng, is_fine)
         data = encode_fixed_point(rounded, bounds)
         self._unsent_mass = (data, rounded) if rounded.integers.itemsize == 2 and self._tracker.route else None
         # Rounding can add a step, and so can the error of `peaks`.
@@ -255,10 +256,15 @@ class StepAuthor:
         """Return the grid step of each segment, or 0 if all members share its grid or it must not be rounded down."""
         branch = self._replica.progress.merged
         reference = branch.values if branch else np.zeros(self._stripe.size, np.int8)
-        is_exact = find_fine_segments(self._context.state, self._stripe.index, reference)
+        is_exact = self._find_fine_segments(reference)
         if projection is not None:
             is_exact |= get_row_layout(self._context.state.schema, self._stripe).is_compressible
         return tuple(np.where(is_exact, 0.0, combine_bounds(entries)[0]).tolist())
+
+    def _find_fine_segments(self, reference: Array) -> Array:
+        state, index = self._context.state, self._stripe.index
+        is_fine: Array = find_fine_segments(state, index, reference) | find_variance_segments(state, index)
+        return is_fine
 
     def _record_exposure(self, update_indexes: list[int]) -> None:
         """The first stripe that exposes a step counts it."""
