@@ -178,16 +178,22 @@ class StripeModel:
     def _check_mean(self, branch: BranchModel, base_steps: int, name: str) -> None:
         """Each announced step from `base_steps` must be divided by at least the weight of all that `branch` has."""
         base, weights, divisors = branch.bases[base_steps], dict[object, float](), dict[Step, float]()
+        seen_clients = set[object]()
         for block in self.list_blocks(branch.blocks):
             for step in block.coefficients:
-                if step.announcement is None or step.announcement not in base.announcements:
+                if step.announcement is None or step.announcement.bases[self._index] != base_steps:
+                    continue
+                # An author's later step from that base follows its first, whether or not that had to be counted.
+                if step.announcement.client in seen_clients or not step.bit & branch.steps:
+                    continue
+                seen_clients.add(step.announcement.client)
+                if step.announcement not in base.announcements:
                     continue
                 weight = step.applied_weight or step.weight
                 # Its author had not seen the first block, which had not seen its weight. See docs/guarantees.md.
                 if not base.first_blocks & (block.bit | step.known_blocks[self._index]):
                     weight = min(weight, step.announcement.weight)
-                if step.announcement.client not in weights and step.bit & branch.steps:
-                    weights[step.announcement.client], divisors[step] = weight, block.divisor
+                weights[step.announcement.client], divisors[step] = weight, block.divisor
         self._counts["step_means_checked"] += len(set(divisors.values())) > 1 or len(divisors) > 1
         total_weight = math.fsum(weights.values())
         if divisors and min(divisors.values()) * (1 + RELATIVE_TOLERANCE) < total_weight:
