@@ -51,7 +51,7 @@ Each stage waits for its slowest peer, and a step for its slowest stripe.
 | A saved step keeps its integers until its upload, if they have 16 bits | It saves a decoding of 2 to 7 ms a stripe, for 10 MB of memory meanwhile. |
 | One word of SHAKE-128 gives several digits of a mask | Half of the stream for steps, and an eighth for a refinement. Plain updates have one digit a word, and gain nothing. |
 | The modulus allows for the correlation of the last block | Steps with a correlation of 0.5 refined every batch, and now do so only before the first block. That saves a round trip, and about 1 of 6.7 bits a value. |
-| Partial sums of compressed steps are rounded to at most 5 bits a value | A sum of 125 to 500 steps with a correlation of 0.5 has 7 to 9 bits. By calculation this saves 0.5 s at 1,000 peers, and adds up to 1% of noise energy at each level. It was not timed, and no training run has had it. With 50 real peers and synthetic steps, a block's relative error rose from 0.108 to 0.121 for nearly equal steps, and from 0.284 to 0.292 for independent ones. No bias showed. |
+| Partial sums of compressed steps are rounded to at most 5 bits a value | A sum of 125 to 500 steps with a correlation of 0.5 has 7 to 9 bits. By calculation this saves 0.5 s at 1,000 peers, and adds up to 1% of noise energy at each level. In the simulator, four rounds of 256 such steps on 20 Mbit/s took 6.5 s on average instead of 7.0, their sums had 21% fewer bytes, and a block's error rose from 0.106 to 0.114. No training run has had it. With 50 real peers and synthetic steps, a block's relative error rose from 0.108 to 0.121 for nearly equal steps, and from 0.284 to 0.292 for independent ones. No bias showed. |
 | Inner nodes of the tree are aggregators, with a fan-in of 4 | For 250 batches, 12 sums cross a link in sequence instead of 20, and 249 are sent instead of 290. At 300 simulated peers it gained nothing measurable. |
 | A peer's position decides which stripe it may aggregate, from 50 offers. A stripe with too few such peers has larger batches. | 130 simulated trainers on 15 Mbit/s, two seeds: collections were 10.3 to 12.8 s apart instead of 11.6 to 16, and 9 rounds had 973 and 927 steps instead of 796 and 794. |
 | Each aggregator moves to the previous batch | 100 simulated peers, median and last batch sum: 3.2 and 4.2 s became 2.4 and 3.6 with a step's bytes; 6.6 and 8.0 became 4.6 and 5.8 with a plain update's. A peer has about 16 connections for uploads instead of 9. |

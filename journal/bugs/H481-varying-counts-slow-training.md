@@ -33,7 +33,25 @@ With the later limit for each base and the new timing of collections, the five r
 | The least of the last 3 or 8 counts | It is up to 0.05 faster or slower, and one tiny round then mutes as many later ones. |
 | The owner scales the late steps of a base to the sum of their announcements | It needs a factor for each upload, which its receipt cannot know if the upload was repeated. |
 
-**What remains.** A block that mixes two bases is divided by the greater of their weights, which differ by chance. That, and the reserve that light rounds still waste, cost up to 16% with 10 phones. The first part should fall with the root of their number.
+**What remains.** A block that mixes two bases is divided by the greater of their weights, which differ by chance, and light rounds waste their reserve. Only the first part falls with the number of phones.
+The table has 20 rounds in the simulator, from random phases. Two figures are two seeds. Neither variant was kept.
+
+| Phones, duration of a round | Now | A cohort has only the next step of a late author | Every round counts with at most its announced weight | A divisor for each step, computed from the same runs |
+|---|---|---|---|---|
+| 10, 0.2 periods | 0.87, 0.87 | 0.87, 0.87 | 0.90, 0.91 | 0.96, 0.95 |
+| 40, 0.2 periods | 0.92 | 0.92, 0.90 | 0.94, 0.91 | 0.99, 0.96 |
+| 40, 0.8 periods | 0.88 | 0.87, 0.85 | 0.88, 0.86 | 0.90, 0.89 |
+| 40, in proportion to the count | 0.88 | 0.90, 0.83 | 0.86, 0.90 | 1.01, 1.01 |
+| 150, these three | 0.96, 0.86, 0.78 | | | 0.99, 0.89, 0.94 |
+
+The second variant also drops half of all weight. The last column was not built.
+
+**Why the rest stays.**
+
+- *The reserve.* The first block from a base cannot wait for a slow trainer, and does not know its count. It is the same in an execution where that round has its announced count, and in one where it has a single example.
+  What it leaves for the first could be given to the second only by magnifying that example. Leaving nothing would give every late round the weight 0.
+- *The mixed block.* A masked batch is one sum, and so has one divisor, which must suffice for its oldest base. Late steps can have their own only in a batch of 8 and a block of their own, or if their authors scale them after they were saved.
+  That gives a step another weight in each stripe and each upload, and was [built and dropped](H480-late-steps-shorten-blocks.md) for late steps.
 
 **Cost.** A late round of a phone whose counts vary counts with about 0.4 of its mean count by calculation, where it had 0.62. After a lasting rise of the counts, that lasts for 7 rounds instead of one.
 

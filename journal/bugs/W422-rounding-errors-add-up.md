@@ -1,4 +1,4 @@
-# W422: a trained model is not within 1e-3 of the sum of its steps (open)
+# W422: a trained model is not within 1e-3 of the sum of its steps (narrowed)
 
 **Found by.** It was a documented limit. A language model that compiled the known bugs listed it as a broken promise.
 
@@ -33,8 +33,23 @@ Settling cost each phone another 17 MB sent and 17 MB logged. An author also hol
 - Settling takes a third of a night's budget of 50 MB, and a full batch of phones that settle together. A phone cannot tell a pause from the end of training, and one in a short job is asleep by then.
 - The prototype is not safe yet. It assumes that a step's last upload counted, forgets an error after a crash with a pending step, sends an error of any size when the divisor grows, and settles only in the benchmark.
 
-No coding of a few bits a value can keep the bound, since each phone's last upload has an error that leaves with it. Stopping the growth for phones that stay is possible, at the cost above.
+## The owner's part
 
-**Left to try.** The owner's part alone gave most of the 0.7% gain in perplexity, for one seed, and needs no disk. An author could derive its upload's error from a saved dither seed, instead of logging it.
+An owner now adds the errors of its last block and of the branch's grid to its next block (`progress/block_error.py`). It needs no disk and no message, and costs authors nothing.
+Uploads' errors average out over the trainers, and these two do not, so they dominate in a large swarm. The table has engines in memory with 64 trainers, steps with a correlation of 0.5, and the coarse grids of a large model. It is one seed.
 
-**Test.** `test_the_estimate_is_the_sum_of_all_steps_once_training_stops`, in `tests/engine/test_step_rounding.py`, is an expected failure.
+| Distance from the sum of the steps, over that sum | Round 1 | 4 | 16 | 32 |
+|---|---|---|---|---|
+| Before | 0.13 | 0.21 | 0.23 | 0.23 |
+| With the owner's error carried | 0.13 | 0.15 | 0.12 | 0.12 |
+
+The error is lost when the term ends, after 16 to 32 rounds, so it still grows with the root of their number. A block takes at most as much error as it has steps, in each segment, or a tensor that nobody trains would get noise.
+It costs the owner one more rotation for each block, and two float64 arrays of its stripe. Blocks with sparse rows carry nothing.
+
+## Why the bound cannot hold with compression
+
+Three promises conflict. A final step survives its author's disk, the estimate stays within 1e-3 whichever peers stop, and nothing of one phone's step leaves it except in a masked batch.
+So at the moment a step is final, its batch must already have it to about 1e-3: an error that its author keeps is lost with that disk, and may go to no other. Independent Gaussian values need at least log2(1,000), or 10 bits each, for that,
+before the bits of a masked sum. That is `compress_steps=False`. Carrying the authors' errors would stop the growth only for phones that stay. It was built, as above, and is not in the product.
+
+**Test.** `test_the_estimate_is_the_sum_of_all_steps_once_training_stops`, in `tests/engine/test_step_rounding.py`, is an expected failure. `test_the_errors_of_an_owners_blocks_do_not_add_up` shows the owner's part.

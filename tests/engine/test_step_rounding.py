@@ -3,6 +3,9 @@
 import numpy as np
 import pytest
 
+from pushsum.accounts import value_grid
+from pushsum.compression import projection
+from pushsum.progress import step_author, step_compression
 from tests.engine.test_step_compression import MATRIX, SCHEMA, TABLE, Training, measure_error
 from tests.engine.test_step_compression import use_small_limits as use_small_limits
 
@@ -24,6 +27,28 @@ def test_the_errors_of_equal_compressed_blocks_are_uncorrelated():
     first, second = (publish_steps(training, delta, 2)[TABLE] - delta[TABLE] for _ in range(2))
     assert 0.01 < first.std() < 0.15
     assert abs(np.corrcoef(first, second)[0, 1]) < 0.01
+
+
+def test_the_errors_of_an_owners_blocks_do_not_add_up(monkeypatch):
+    """Only blocks and the branch's values are rounded here."""
+    monkeypatch.setattr(step_author, "_COMPRESSED_STEP_RATIO", 2.0**-14)
+    monkeypatch.setattr(step_compression, "_UPLOAD_STEP_RATIO", 2.0**-14)
+    monkeypatch.setattr(projection, "_PARTIAL_SUM_STEP_RATIO", 2.0**-14)
+    monkeypatch.setattr(value_grid, "MIN_ROUNDED_MODEL_SIZE", 1)
+    monkeypatch.setattr(value_grid, "_MAX_STEP_TO_TOLERANCE_RATIO", 1000)
+    training, errors = Training(3, step_rows="all"), []
+    for round_count in (5, 8):
+        training.train(round_count)
+        errors.append(np.linalg.norm(training.compute_errors()[1][MATRIX]))
+    assert errors[1] < 1.1 * errors[0]
+
+
+def test_the_error_of_an_earlier_block_changes_no_tensor_that_a_later_one_lacks():
+    training = Training(3, step_rows="all")
+    delta = training.rng.standard_normal(SCHEMA.size, np.float32)
+    publish_steps(training, delta, 1)
+    delta[MATRIX] = 0
+    assert not publish_steps(training, delta, 1)[MATRIX].any()
 
 
 @pytest.mark.parametrize("scale", [1e-25, 1e-18, 1e18, 1e25])

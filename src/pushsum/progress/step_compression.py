@@ -23,6 +23,7 @@ from pushsum.compression.rows import (
     has_unsent_rows,
     select_rows,
 )
+from pushsum.progress.block_error import BlockError, compute_units, limit_error
 from pushsum.tensors.arithmetic import compute_rms
 
 # The grid step of an upload over the members' RMS, and of a block over its own. Rounding the block keeps its size from
@@ -139,14 +140,31 @@ def project_upload(
 
 
 def round_block(
-    state: ReplicaState, stripe_index: int, projection: Projection, total: Sum, rng: random.Random
-) -> tuple[Projector, Float64Array]:
-    """Return the projector and the values of the block for `total`, a sum of uploads under `projection`."""
+    state: ReplicaState,
+    stripe_index: int,
+    projection: Projection,
+    total: Sum,
+    divisor: float,
+    error: BlockError | None,
+    rng: random.Random,
+) -> tuple[Projector, Float64Array, Float64Array | None]:
+    """Return the projector and the values of the block for `total`, a sum of uploads under `projection`.
+
+    A block with all rows takes `error` along, and the third result is its own `BlockError.sum_error`.
+    """
     stripe, step_ratio = state.stripes[stripe_index], _BLOCK_STEP_RATIO * _choose_grid_factor(state)
     projector = get_projector(state.schema, stripe, projection)
-    projection, values = projector.coarsen_sum(total.mass, step_ratio, rng)
+    is_dense = projector.has_all_rows and not projector.has_row_counts
+    exact = carried = total.mass
+    if error is not None and is_dense:
+        projected = error.project(projector, divisor)
+        exact, carried = exact + projected, exact + limit_error(projector, projected, exact)
+    projection, values = projector.coarsen_sum(carried, step_ratio, rng)
     projection = replace(projection, common_rms=_measure_common_rms(state, projector, total))
-    return get_projector(state.schema, stripe, projection), values
+    rounded = get_projector(state.schema, stripe, projection)
+    if not is_dense:
+        return rounded, values, None
+    return rounded, values, exact * compute_units(projector, divisor) - values * compute_units(rounded, divisor)
 
 
 def _measure_common_rms(state: ReplicaState, projector: Projector, total: Sum) -> tuple[float, ...]:

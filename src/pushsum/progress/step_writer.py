@@ -17,6 +17,7 @@ from pushsum.aggregation.tasks import Tasks
 from pushsum.base.contacts import Contact
 from pushsum.base.limits import BoundedDict
 from pushsum.compression.projection import Projection
+from pushsum.progress.block_error import BlockError
 from pushsum.progress.divisor import compute_divisor
 from pushsum.progress.step_compression import plan_projection, round_block
 from pushsum.progress.trainer_table import Participants, TrainerTable
@@ -85,6 +86,7 @@ class StepWriter(Collector):
         # By peer id, until when a round waits for the next offer of such an author.
         self._awaited_until = BoundedDict[int, float](_MAX_CATCH_UP_COUNT)
         self._origin_change_count = context.state.step_logs[stripe_index].origin_change_count
+        self._block_error: BlockError | None = None
         # `Timeouts.request_s` as of the last advance, since it is too costly to compute for each offer.
         self._request_s = context.connections.timeouts.request_s
 
@@ -108,7 +110,7 @@ class StepWriter(Collector):
         count = self._context.state.step_logs[self._stripe_index].origin_change_count
         if count != self._origin_change_count:
             self.cancel()
-            self._origin_change_count = count
+            self._origin_change_count, self._block_error = count, None
         return super().take_finished()
 
     def start_due_collections(self, *, is_alone: bool, is_draining: bool) -> None:
@@ -443,11 +445,16 @@ class StepWriter(Collector):
         chain_id, height = (previous.chain_id, previous.height) if previous else (context.rng.getrandbits(63), 0)
         head, parents = BranchHead(chain_id, height + 1, writer_id), self._replica.progress.heads
         mass, values, bounds = total.mass, total.mass, context.state.stripes[self._stripe_index].bounds
+        parent, sum_error = self._replica.progress.merged, None
         if projection is not None and len(mass):
-            projector, values = round_block(context.state, self._stripe_index, projection, total, context.rng)
+            projector, values, sum_error = round_block(
+                context.state, self._stripe_index, projection, total, divisor, self._block_error, context.rng
+            )
             projection, bounds, mass = projector.projection, projector.bounds, projector.expand_mass(values)
         grids = self._replica.choose_grids(mass, divisor) if projection is not None else ()
         block = StepBlock(
             head, parents, total.manifest, total.header.weight_units, divisor, grids, projection, cohort=cohort
         )
         self._replica.save_own_step_block(block, encode_mass(values, bounds))
+        if sum_error is not None and parent is not None and (branch := self._replica.progress.merged) is not None:
+            self._block_error = BlockError(sum_error, parent.values + mass / divisor - branch.values)
