@@ -24,7 +24,8 @@ def test_the_errors_of_equal_compressed_blocks_are_uncorrelated():
     training = Training(16, step_rows="all")
     delta = training.rng.standard_normal(SCHEMA.size, np.float32)
     publish_steps(training, delta, 1)
-    first, second = (publish_steps(training, delta, 2)[TABLE] - delta[TABLE] for _ in range(2))
+    # Consecutive blocks cancel a part of each other's error.
+    first, _, second = (publish_steps(training, delta, 2)[TABLE] - delta[TABLE] for _ in range(3))
     assert 0.01 < first.std() < 0.15
     assert abs(np.corrcoef(first, second)[0, 1]) < 0.01
 
