@@ -26,13 +26,17 @@
 | A step always counts with at most its announced weight | A job's rounds would never have their real counts. |
 
 **Narrowed.** An owner sends its next heartbeat a tenth of a round after the last, once trainers that it did not know have added an eighth to that one's weight. The start of a slot thus costs up to 10 heartbeats a round, and steady training none.
+A trainer that began during a failover took the place of an unreachable one in the heartbeat's weight. An announcement now says whether a heartbeat has followed it, and the new owner adds the others to that weight.
+One that has missed the last heartbeat is counted twice, for the steps of one base, and one whose announcement crossed it is not added.
 
 **Still open.** An announcement is missed if it is lost on its way, or if the owner stops before its next heartbeat, and the trainer does not reach an owner again before the first block from its base.
-Trainers that begin during a failover also take the place of unreachable ones in the heartbeat's weight.
 
 **Why no rule closes that.** Take two executions. In the first, `b` announces a step, and every peer that has heard of it then stops or is cut off. In the second, `b` never announces. All other peers see the same messages.
 They must go on, since any connected set keeps averaging, and in the second execution the step of `a` must count whole, since it is the mean. So it counts whole in the first too.
 When `b` returns, its step can then count only 0, which loses a saved step, or `a`'s share of a final block must be taken back, which its exact receipt forbids. An acknowledgement would only tell `b` that it has been missed.
 More copies of an announcement make the first execution need more faults, but one cut of `b`'s own link always suffices.
+
+**The allowance of 0.1%.** It applies only to a step whose weight rose while the first block from its base was on its way. Removing it was tried in an owner's table of 20,000 trainers. One step of three times its announced weight, alone from its base, then cut the block's move from 1.00 to 0.33.
+Such a step is saved, so its weight cannot change, and it cannot go into a block of its own without a batch. So either its base exceeds the mean by that step's excess, or all others fall short of it by its ratio.
 
 **Test.** `tests/protocol/test_announcements.py`, where a stop before the next heartbeat is expected to fail, and `tests/model/test_step_model.py`.

@@ -35,6 +35,18 @@ def test_a_silent_trainer_outlasts_a_failover_after_a_block_of_older_bases():
     assert finish_paused_jobs(swarm) == pytest.approx(1)
 
 
+@pytest.mark.parametrize("delay_rounds", [0, 5])
+def test_a_trainer_that_begins_during_a_failover_does_not_replace_a_silent_one(delay_rounds):
+    swarm = start_swarm()
+    announce_steps(swarm, "b")
+    swarm.run_rounds(2)
+    swarm.devices["b"].pause()
+    swarm.devices["owner"].stop()
+    swarm.run_rounds(delay_rounds)
+    announce_steps(swarm, "a")
+    assert finish_paused_jobs(swarm) == pytest.approx(1)
+
+
 def test_a_silent_trainer_outlasts_a_restart_of_the_owner():
     swarm = start_swarm()
     pause_announced_trainer(swarm)

@@ -152,6 +152,8 @@ class Announcer:
         # The last offer, unless it was a withdrawal, and its heartbeat.
         self._offered: tuple[EntryOffer, Heartbeat] | None = None
         self._renew_at = -math.inf
+        # The swarm time of the first offer since a withdrawal, and whether no heartbeat of its owner has followed.
+        self._first_offered_at, self._is_new = 0.0, True
         # The heartbeat of the last withdrawal, until that has been repeated.
         self._withdrawn: Heartbeat | None = None
         self._repeats = OfferRepeats(context)
@@ -180,6 +182,10 @@ class Announcer:
         next_weight = activity.get_next_weight(context.clock.now, is_stopping=offerer.is_stopping)
         if not (entries or next_weight):
             return self._take_withdrawal(offerer, heartbeat)
+        if self._offered is None:
+            self._first_offered_at, self._is_new = context.clock.swarm_time, True
+        elif not has_other_owner(self._offered[1], heartbeat):
+            self._is_new &= heartbeat.swarm_time <= self._first_offered_at
         next_weight = next_weight and max(next_weight, min_weight)
         is_explicit = bool(next_weight) and activity.is_explicit
         is_repeat = self._is_repeat(offerer, header.manifest, kind, next_weight, is_explicit=is_explicit)
@@ -191,7 +197,7 @@ class Announcer:
         step_count = context.state.progress[index].step_count
         last_count = max((each.last_base_step_count if each.base else step_count for each in entries), default=0)
         is_first = is_untrained(context.state)
-        announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_count)
+        announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_count, self._is_new)
         offer = offerer.create_offer(index, header.manifest, kind, has_update=True, step_weight=step_weight)
         offer = replace(offer, announcement=announcement)
         self._offered, self._renew_at = (offer, heartbeat), context.clock.now + renewal_rounds * context.clock.period_s

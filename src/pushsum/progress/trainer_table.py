@@ -6,7 +6,8 @@
 | is silent or stopped, with an announced or saved step | blocks with a step whose base it may share, for K rounds |
 | has withdrawn, or is silent otherwise | no block |
 
-After a failover, one silent row stands for all trainers of the previous owner. Others in the table count towards it.
+After a failover, one silent row stands for all trainers of the previous owner. The others count towards it, unless
+they are new.
 
 Each trainer is a packed row. An offer replaces one, and a block or a total reads all of them as one array.
 """
@@ -114,6 +115,8 @@ class TrainerTable:
             return
         if previous is None and announcement.is_explicit:
             self.new_weight += announcement.next_weight
+            if announcement.is_new and _LOST_ID in self._rows:
+                self._add_lost_weight(announcement.next_weight, progress)
         author_id, base, excess_weight = peer_id, announcement.base or _NO_BASE, 0.0
         if manifest:
             author_id, self._manifests[peer_id] = int.from_bytes(_get_label_rows(manifest)[:8], "little"), manifest
@@ -229,6 +232,13 @@ class TrainerTable:
 
     def clear(self) -> None:
         self._rows, self._manifests = {}, {}
+
+    def _add_lost_weight(self, weight: float, progress: Progress) -> None:
+        """A trainer that the previous owner did not count must not stand in for one that has yet to arrive."""
+        rows = np.frombuffer(self._rows[_LOST_ID], _ROW_DTYPE).copy()
+        if find_first_cohort(progress.cohorts, int(rows["max_base_step_count"][0])) is None:
+            rows["next_weight"] = np.minimum(rows["next_weight"] + weight, MAX_JOINED_WEIGHT)
+            self._write_rows(rows)
 
     def _read_rows(self) -> Array:
         return np.frombuffer(b"".join(self._rows.values()), _ROW_DTYPE)

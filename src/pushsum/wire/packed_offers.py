@@ -23,8 +23,8 @@ RoutedOffer = tuple[EntryOffer, int]
 # The fields that most rows share come first, so that zlib finds one long match for them.
 _HEAD = struct.Struct("<HBHBIIIBIIIQQdddIQQ")
 _HAS_UPDATE, _IS_SLOW, _MAY_LEND, _NEEDS_ALL_ROWS = 1, 2, 4, 8
-_HAS_ANNOUNCEMENT, _IS_EXPLICIT, _IS_FIRST, _HAS_BASE, _IS_FIRST_BASE = 16, 32, 64, 128, 256
-_ANNOUNCEMENT_FLAGS = _IS_EXPLICIT | _IS_FIRST | _HAS_BASE | _IS_FIRST_BASE
+_HAS_ANNOUNCEMENT, _IS_EXPLICIT, _IS_FIRST, _HAS_BASE, _IS_FIRST_BASE, _IS_NEW = 16, 32, 64, 128, 256, 512
+_ANNOUNCEMENT_FLAGS = _IS_EXPLICIT | _IS_FIRST | _HAS_BASE | _IS_FIRST_BASE | _IS_NEW
 _MAX_CACHED_ANNOUNCEMENT_COUNT = 2048
 _MAX_ROWS_SIZE_BYTES = 4 << 20
 _MAX_RENEWAL_ROUNDS = 2**32 - 1
@@ -98,6 +98,7 @@ def _encode_row(offer: EntryOffer, hop_count: int) -> bytes:
         | _IS_FIRST * announcement.is_first
         | _HAS_BASE * (announcement.base is not None)
         | _IS_FIRST_BASE * base.is_first
+        | _IS_NEW * announcement.is_new
     )
     divisor = units.to_bytes((units.bit_length() + 7) // 8, "little")
     address = (author.address or "").encode(errors="replace")
@@ -171,7 +172,7 @@ def _decode_announcement(
 ) -> Announcement:
     """Trainers with equal weights and bases share the result, which saves checks and garbage collection."""
     base = StepBase(step_count, announced_weight, flags & _IS_FIRST_BASE > 0) if flags & _HAS_BASE else None
-    is_explicit, is_first = flags & _IS_EXPLICIT > 0, flags & _IS_FIRST > 0
-    announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_step_count)
+    is_explicit, is_first, is_new = flags & _IS_EXPLICIT > 0, flags & _IS_FIRST > 0, flags & _IS_NEW > 0
+    announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_step_count, is_new)
     _check_announcement(announcement, 0)
     return announcement

@@ -33,6 +33,8 @@ class Announcement:
     base: StepBase | None = None
     # The newest of their bases, whereas `base` has the oldest.
     last_base_step_count: Height = 0
+    # Whether the trainer has heard no later heartbeat of an owner that it has told, whose weight would include it.
+    is_new: bool = False
 
 
 # It is never modified. An owner creates one for each trainer in every round, which would take 2 us more if frozen.
