@@ -6,7 +6,7 @@ import pytest
 from pushsum.base.saved_clock import SavedClock
 from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
-from tests.protocol.faults import for_each_mixing, wait_for_phase
+from tests.protocol.faults import expect_failure, for_each_mixing, wait_for_phase
 from tests.protocol.scenarios import (
     assert_counts_once,
     install_settings,
@@ -97,6 +97,17 @@ def test_a_pending_step_waits_for_no_rounds_of_a_former_longer_period():
     swarm.devices["c"].start()
     swarm.run_rounds(30 / 50)
     assert swarm.devices["c"].get_status().mixed_update_index == 1
+
+
+@expect_failure("W933: the times at which steps were saved end with the engine")
+def test_a_step_that_is_pending_during_a_change_of_settings_counts_as_published():
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.zeros(8)}))
+    swarm.run_rounds(5)
+    swarm.submit_update("c", {"w": np.ones(8)}, as_step=True)
+    install_settings(swarm, "abc", round_period_s=2 * swarm.period_s)
+    swarm.run_rounds(20)
+    status = swarm.devices["c"].get_status()
+    assert (status.mixed_update_index, status.counters.get("steps_published")) == (1, 1)
 
 
 def test_rounds_that_were_missed_while_mixing_in_a_longer_period_count():
