@@ -13,7 +13,10 @@ Later runs left 5 steps of 20,000 trainers and 6 of 2,000. The five were saved i
 | Otherwise, 2 batches or more | A late or silent member takes its whole batch to the next block. | Ten steps for each such member. With one vanishing in every round, 48 and 100 simulated trainers made 0.93 steps a round in place of 0.945 (two seeds each). |
 | One batch | A live member is [never dropped](P711-dropped-step-is-exposed.md). | |
 
-If under half of the last block's authors are back, and they are fewer than two batches, they wait up to 2 rounds for the trainers that are missing. They also fill the batch of slow steps, with or without a loan.
+If none of the last block's authors is back, or under half and fewer than two batches, the pending offers wait up to 2 rounds for the trainers that are missing. They also fill the batch of slow steps, with or without a loan.
+
+**Result.** Simulated trainers all stop at a random time, and 2% are paused for 0.3 to 1.5 rounds just before. Of 12 such ends at 100 trainers, 4 left steps pending before and 1 after; of 4 at 400, 2 and none.
+With 36 real peers, of which one is paused for 1.5 rounds, a step stayed pending in 3 bursts of 3 before, and in 1 of 3 after. Two batches were lost there, and did not wait; they now do. The run at 20,000 was not repeated.
 
 **Test.** `tests/protocol/test_straggler_costs.py`, and `test_a_short_pause_costs_no_step_its_batch` in `test_block_drafts.py`.
 

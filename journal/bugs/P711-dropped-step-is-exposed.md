@@ -17,6 +17,9 @@ On dbf65264, each block had all 12 steps, after about 2.6 rounds.
 
 A lent upload has no rows of the sparse remainder, so a step could be lent only if it had no earlier upload. It now may have had some for the same collector, which invites an author again only after those have failed.
 
+A loan ended after K/2 rounds, since no lender learns that a batch has failed. A slower upload then overlapped the lenders' retries, and was refused. A heartbeat now names the running loans, which go on
+(`test_a_loan_lasts_as_long_as_its_batch`).
+
 **Rejected.** Waiting for the late member, as 0.5 did, held ten trainers for up to 85 rounds ([H541](H541-slow-member-holds-batch.md)). Dropping it until the next steps exposes or strands it in the last round.
 
 **Test.** `tests/protocol/test_straggler_costs.py`. In the tester's script, each of three blocks has all 12 steps if the slow peer has received the first block before its second step: the first after 4.9 rounds, and the others after 2.4 and 2.2.

@@ -128,11 +128,11 @@ def test_steps_go_on_without_a_silent_callee_at_any_level(fleet_rules, body_type
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
-def create_fleet_with_slow_link(monkeypatch, peer_count, *, as_step):
+def create_fleet_with_slow_link(monkeypatch, peer_count, *, as_step, **settings):
     """Return a swarm in which all have just saved an update, and its fast peers. That of "slow" takes many rounds."""
     monkeypatch.setattr(Pace, "is_slow", False)
     size = 20_000
-    swarm, names = create_fleet(peer_count, size)
+    swarm, names = create_fleet(peer_count, size, **settings)
     add_peer(swarm, "slow", None, link_slowdown=100, is_dial_only=True)
     wait_until(swarm, lambda: swarm.devices["slow"].get_status().is_current, max_rounds=20)
     swarm.run_rounds(4)

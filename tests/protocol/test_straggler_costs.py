@@ -6,9 +6,10 @@ import pytest
 
 from pushsum.engine.pace import Pace
 from pushsum.progress import step_author, step_writer
+from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MemberRequest
 from tests.protocol.faults import pause_at_first, record_messages
-from tests.protocol.support import add_peer, are_published, get_node, restart_peer, sum_counter, wait_until
+from tests.protocol.support import add_peer, are_published, find_name, get_node, restart_peer, sum_counter, wait_until
 from tests.protocol.test_block_drafts import (
     classify_as_slow,
     count_published,
@@ -54,6 +55,12 @@ def test_trainers_that_hide_a_late_step_go_on_without_it(monkeypatch, peer_count
     assert all(swarm.devices[name].get_status().update_count >= 5 for name in names)
     assert swarm.run_rounds(120, lambda: not any(each.state.pending_steps for each in swarm.list_running()))
     assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_a_loan_lasts_as_long_as_its_batch(monkeypatch):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True, staleness_limit_rounds=6)
+    assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
+    assert (sum_counter(swarm, "overlapping_sums_refused"), sum_counter(swarm, "exposed_uploads")) == (0, 0)
 
 
 @pytest.mark.parametrize("fast_count", [2, 3, 8])
@@ -124,6 +131,25 @@ def test_a_last_step_that_is_dropped_from_its_batch_is_published(
     device.resume()
     assert swarm.run_rounds(2, lambda: count_published(swarm, names, 2) == len(names))
     assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_several_lost_batches_wait_for_their_late_members(held_steps):
+    swarm, names = create_fleet(20)
+    for name in names:
+        submit_ones(swarm, name, as_step=True)
+    sent = record_messages(swarm)
+    wait_until(swarm, lambda: any(phase == "invitation" for _, _, phase, _ in sent))
+    plans = [plan for *_, message in sent for plan in getattr(find_body(message), "batches", ())]
+    aggregator_ids = {each.aggregator.peer_id for each in plans}
+    late_ids = {next(each.peer_id for each in plan.members if each.peer_id not in aggregator_ids) for plan in plans}
+    devices = [swarm.devices[find_name(swarm, each)] for each in sorted(late_ids)[:2]]
+    for device in devices:
+        device.pause()
+    swarm.run_rounds(1.8)
+    assert 0 < count_published(swarm, names) < len(names) / 2
+    for device in devices:
+        device.resume()
+    assert swarm.run_rounds(2, lambda: are_published(swarm, names))
 
 
 @pytest.mark.parametrize("is_slow", [False, True])

@@ -38,7 +38,7 @@ from pushsum.rpc.calls import Call, Request
 from pushsum.wire.messages.collections import Capability, Collection
 from pushsum.wire.messages.handover import Confirmation, OwnershipRequest
 from pushsum.wire.messages.offers import EntryOffer, TrainerList
-from pushsum.wire.messages.reports import Heartbeat
+from pushsum.wire.messages.reports import MAX_LOAN_COUNT, Heartbeat
 from pushsum.wire.messages.shares import CallBody
 
 # After this many heartbeats without a block, those of all stripes move to the start of a round, and share renewals.
@@ -392,7 +392,9 @@ class Ownership:
         heartbeat = Heartbeat(
             account_id, head.height, swarm_time, context.contact, epochs, head.checksum, tags, silent_owners
         )
-        heartbeat = replace(heartbeat, training_weight=self._trainers.take_pending_weight(self._replica.progress))
+        loan_ids = self.term.step_writer.list_loan_ids()[:MAX_LOAN_COUNT] if self.term else ()
+        weight = self._trainers.take_pending_weight(self._replica.progress)
+        heartbeat = replace(heartbeat, training_weight=weight, loan_ids=loan_ids)
         self._tracker.record_heartbeat(heartbeat, 0.0, context.state.peer_id)
         if not self._replica.is_catching_up:
             self._replica.recency.record_own_heartbeat(is_alone=situation.is_alone)

@@ -64,7 +64,7 @@ class _Loan:
 
     collection_id: int
     update_indexes: IndexRange
-    # It is offered again from this time on, since no member learns that a batch has failed.
+    # It is offered again from this time on, unless the heartbeat shows that the batch is still running.
     until: float
     # No other owner settles the batch.
     owner_incarnation: int | None
@@ -367,7 +367,8 @@ class StepAuthor:
     def _has_loan_ended(self, loan: _Loan) -> bool:
         route = self._tracker.route
         has_other_owner = route is not None and route.heartbeat.owner.incarnation != loan.owner_incarnation
-        return has_other_owner or self._context.clock.is_due(loan.until)
+        is_running = route is not None and loan.collection_id in route.heartbeat.loan_ids
+        return has_other_owner or (not is_running and self._context.clock.is_due(loan.until))
 
     def _has_unusable_rest(self) -> bool:
         """Only pairs adds the rest of a step, and only if merged branches agree on the labels of its parts.

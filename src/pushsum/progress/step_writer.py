@@ -81,6 +81,8 @@ class StepWriter(Collector):
         self.late_collected_at = -math.inf
         # Of the last block of fast steps: its time, its authors plus the offers that it left, and the fast trainers.
         self._written_at, self._expected_count, self._trainer_count = -math.inf, 0, 0
+        # Those of the expected authors that it did not have.
+        self._omitted_count = 0
         # Whether its steps needed a full batch, or had no masks.
         self._are_steps_held = False
         # By peer id, until when a round waits for the next offer of such an author.
@@ -133,6 +135,9 @@ class StepWriter(Collector):
         divisor = max(self._pad_cohort(participants), participants.min_divisor, min_divisor)
         self._write_block(self._context.incarnation, total, divisor, projection, participants.cohort)
 
+    def list_loan_ids(self) -> tuple[int, ...]:
+        return tuple(each.collection.collection_id for each in self._drafts if each.collection.kind.has_lenders)
+
     def merge_branches(self) -> None:
         if len(self._replica.progress.branches) > 1 and not self._replica.is_catching_up:
             self._write_block(self._context.incarnation, Sum(), 1.0)
@@ -151,7 +156,7 @@ class StepWriter(Collector):
 
     @property
     def _has_loan(self) -> bool:
-        return any(each.collection.kind.has_lenders for each in self._drafts)
+        return bool(self.list_loan_ids())
 
     def _record_catch_up(self, offer: EntryOffer) -> None:
         clock, counted, peer_id = self._context.clock, self._replica.progress.manifest, offer.author.peer_id
@@ -222,9 +227,9 @@ class StepWriter(Collector):
     def _may_be_last_batch(self) -> bool:
         """Return whether the pending offers may be all that can hide the steps of the trainers that are missing."""
         count = len(self._pending)
-        if not (self._min_count and self._are_steps_held and count < 2 * self._batch_size):
-            return False
-        return self._is_training_ending(count) and self._count_expected_authors() > count
+        is_last = count <= self._omitted_count or (count < 2 * self._batch_size and self._is_training_ending(count))
+        is_held = bool(self._min_count) and self._are_steps_held
+        return is_held and is_last and self._is_steady and self._count_expected_authors() > count
 
     def _withhold_reserve(self, offers: Sequence[EntryOffer]) -> list[EntryOffer]:
         """A step of zeros hides nobody, and a stopping author cannot wait."""
@@ -272,6 +277,7 @@ class StepWriter(Collector):
         if not draft.is_slow and draft.total.manifest:
             self._written_at, self._expected_count = self._context.clock.now, len(draft.author_ids) + len(self._pending)
             self._trainer_count = self._count_fast_trainers()
+            self._omitted_count = self._expected_count - len(draft.total.manifest.list_author_ids())
             self._are_steps_held = draft.offer_kind.needs_full_batch or not self._min_count
         return super()._take_block(draft)
 

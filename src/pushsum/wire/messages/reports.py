@@ -13,6 +13,7 @@ from pushsum.wire.messages.collections import MAX_EPOCH_COUNT, Capability
 from pushsum.wire.messages.pairs import Epoch
 
 Duration = Annotated[float, Range(0, 1e12)]
+MAX_LOAN_COUNT = 8
 MAX_DEPUTY_COUNT = 3
 MAX_SILENT_OWNER_COUNT = 4
 
@@ -44,6 +45,8 @@ class Heartbeat:
     silent_owners: Annotated[tuple[SilentOwner, ...], MaxLength(MAX_SILENT_OWNER_COUNT)] = ()
     # That of the announced and the offered steps. A peer that replaces the owner reserves it, since it lacks the table.
     training_weight: CohortWeight = 0.0
+    # The ids of the running collections to which fast trainers have lent steps.
+    loan_ids: Annotated[tuple[Identifier, ...], MaxLength(MAX_LOAN_COUNT)] = ()
 
     @property
     def version(self) -> tuple[int, float]:
