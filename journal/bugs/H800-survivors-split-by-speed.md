@@ -11,6 +11,6 @@
 
 **What remains.** The p99 of three seeds is 5.9, 8.5 and 9.0 rounds, from 16.2, 8.9 and 8.3. The first two are 3.4 and 4.8 in 0.5.
 
-**What did not help.** Repeating offers twice as often, and no penalty for a lost batch: the p99 of three seeds stayed between 5 and 13.
+**What did not help.** Repeating offers twice as often or at each heartbeat, and no penalty for a lost batch: the p99 of three seeds stayed between 5 and 14.
 
 **Test.** `test_slow_and_fast_steps_share_a_batch_while_vanished_trainers_still_count` and `test_a_slow_step_is_published_although_no_trainer_can_lend` in `tests/protocol/test_straggler_costs.py`.
