@@ -9,7 +9,7 @@ Later runs left 5 steps of 20,000 trainers and 6 of 2,000. The five were saved i
 
 | Draft | What hides a late step | Cost |
 |---|---|---|
-| 32 batches or more, in steady training | One batch of offers always stays pending until the next block. | Eleven steps of each round take a round more: 3% at 352 trainers, and 0.06% at 20,000. The last of them have a block of their own. 400 simulated trainers still made 1.0 steps a round, with a p99 of 1.3 rounds in place of 1.15. |
+| 32 batches or more, in steady training | One batch of offers always stays pending until the next block. | Ten steps of each round take a round more: 3% at 320 trainers, and 0.05% at 20,000. The last of them have a block of their own. 400 simulated trainers still made 1.0 steps a round, with a p99 of 1.3 rounds in place of 1.15. |
 | Otherwise, 2 batches or more | A late or silent member takes its whole batch to the next block. | A batch of steps for each such member. With one vanishing in every round, 48 and 100 simulated trainers made 0.93 steps a round in place of 0.945 (two seeds each). |
 | One batch | A live member is [never dropped](P711-dropped-step-is-exposed.md). | |
 
