@@ -14,6 +14,6 @@ With only the first fix, the limit came and went in three runs of four. With all
 
 **What remains.** The first upload on such a link stopped the others for 5 rounds, in a run in which that peer also owned a stripe ([H14](H14-slow-idle-owner.md)), and for 4 in one in which it did not.
 
-**Test.** `tests/rpc/test_slow_uplink.py`, and `test_a_tls_record_that_is_still_arriving_counts_as_progress` in `tests/network/test_transport.py`.
+**Test.** `tests/rpc/test_slow_uplink.py`, the last test of `tests/protocol/test_slow_links.py`, and `test_a_tls_record_that_is_still_arriving_counts_as_progress` in `tests/network/test_transport.py`.
 
 **Cost.** Two small messages for each slow inline reply, and a field in `CallReply`.

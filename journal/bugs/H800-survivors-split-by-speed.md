@@ -10,6 +10,7 @@
 **Fix.** If the fast offers fill no batch, they share one with the slow ones. So do slow steps that have found no lenders for 8 rounds, which could become stale if all fast trainers saved several steps for each block.
 
 **What remains.** The p99 of three seeds is 5.9, 8.5 and 9.0 rounds, from 16.2, 8.9 and 8.3. The first two are 3.4 and 4.8 in 0.5.
+A slow step waits at most 3 rounds if slow ones fill a batch, and otherwise 8, against a K of 40. It can still become stale behind another slow trainer's loan that lasts K rounds.
 
 **What did not help.** Repeating offers twice as often or at each heartbeat, and no penalty for a lost batch: the p99 of three seeds stayed between 5 and 14.
 

@@ -211,3 +211,15 @@ def test_peers_that_hand_over_do_not_count_each_other_as_sources():
     wait_until(swarm, lambda: swarm.devices["newcomer"].get_status().is_current, 5)
     swarm.submit_update("newcomer")
     wait_until(swarm, lambda: all(each.node.core.node.is_offline for each in devices), 10)
+
+
+@pytest.mark.parametrize("age_rounds", [1, 10])
+def test_fast_downloads_end_only_an_upload_limit_without_a_recent_confirmation(idle_swarm, age_rounds):
+    context = get_node(idle_swarm, "d").engine._context
+    upload, download = context.calls.upload_meter, context.calls.download_meter
+    for meter in (upload, download):
+        meter.restore_limit(8000.0, 30_000, context.clock.now - (age_rounds - 1) * idle_swarm.period_s)
+    idle_swarm.run_rounds(1.2)
+    download.remove_limit()
+    idle_swarm.run_rounds(1.2)
+    assert list_leaves(idle_swarm) == ["d"] * (age_rounds == 1)
