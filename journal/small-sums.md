@@ -11,3 +11,18 @@ It found these bugs:
 | [P821](bugs/P821-sum-of-seven.md) | A receiver's own update counted among the 8. |
 | [P822](bugs/P822-retries-can-be-subtracted.md) | A retry went to nearly the same batch. |
 | [P823](bugs/P823-exposed-plain-uploads.md) | Light authors hid nobody, shrunken batches went on, and late updates waited too briefly. |
+
+## What averaging forces
+
+Every member can read its estimate before and after a block. The difference is the block's sum over a known divisor, so no mask hides what a block has.
+
+| Leak | Why no fix exists | Counter |
+|---|---|---|
+| The only update of a swarm (P1) | Convergence requires a block with it within 60 rounds, although nobody else may ever update. [H19](bugs/H19-step-wait-takes-13-rounds.md) has the ideas that fail. `hold` gives up Convergence instead. | `exposed_uploads`, `exposed_steps` |
+| The only joined model (P2) | The target includes it, and nobody else may ever join. From the estimates around its block, it is `((W + w) * after - W * before) / w`. | `unmasked_join_uploads` |
+| The updates of a peer without contacts (P2) | It cannot tell a swarm of one, whose estimate must have them, from a swarm that it meets later. By then they are final, and every estimate must move by their sum. Uploading them again would withdraw a final update until 7 others exist. | `unconnected_uploads` |
+| A sum of 7 ([P821](bugs/P821-sum-of-seven.md)), and a retry ([P822](bugs/P822-retries-can-be-subtracted.md)) | See their entries. | `minimal_batch_uploads`, `repeated_uploads` |
+| Blocks that are compared over rounds ([K10](bugs/K10-intersection-over-rounds.md)) | See its entry. | Every one of `aggregated_uploads` |
+| Modified peers (P4) | Eight of them that upload zeros beside one honest author send it the same messages as eight honest ones, since masks hide their values. The block is then its update. A forged sum likewise looks like one of other updates. | None can exist, since the honest peer's two executions are equal. |
+
+The counters of a lone peer and of a masked batch of few joins were missing. A join that adopts an estimate counts as a model, although it is public.

@@ -9,6 +9,9 @@
 | An update that missed a collection went up alone after one round, although the owner already had the others' next offers, which waited for their block. | Simulated pauses exposed 3.3% of the uploads of 100 peers, most of them so. | It waits for up to 6 rounds while a full draft runs. |
 | In a small swarm, two authors that are a little late leave under 8 after one round. | 9 simulated peers that update at random times of each round | It also waits until the last full block is 3 rounds old. |
 
+**What remains.** Updates that come after all others are published, or while under 8 authors are running, have nothing to hide among ([P1](P1-small-and-unmasked-sums.md)). Nor has the rest of the only batch of a burst that loses three members ([P822](P822-retries-can-be-subtracted.md)).
+An update that is tiny for another reason than its weight still hides no other. Each case counts in `exposed_uploads`. The runs of 20,000 and 22,400 were not repeated.
+
 **Wrong guess.** We first took the multiples of 7 for batches that had dropped three starved members.
 
 **Test.** `test_updates_within_the_rounding_noise_do_not_count_towards_a_batch` and `test_a_late_update_waits_for_the_next_ones_of_the_last_block` in `tests/protocol/test_subtraction.py`.

@@ -243,6 +243,25 @@ def test_updates_that_a_peer_saved_while_alone_go_up_masked(policy):
     assert get_counters(swarm, "x")["aggregated_uploads"] == 1
 
 
+@pytest.mark.parametrize("as_step", [False, True])
+def test_an_update_that_a_peer_settles_alone_is_counted(as_step):
+    swarm, _ = create_trainers()
+    swarm.add_host("x", [])
+    add_peer(swarm, "x", None)
+    submit_steps(swarm, "x", as_step=as_step)
+    swarm.run_rounds(2)
+    assert get_counters(swarm, "x")["unconnected_uploads"] == sum_counter(swarm, "unconnected_uploads") == 1
+
+
+@pytest.mark.parametrize(("join_count", "expected_count"), [(3, 3), (4, 0)])
+def test_joined_models_are_counted_unless_they_fill_a_batch(join_count, expected_count):
+    swarm, _ = create_trainers()
+    for index in range(join_count):
+        add_peer(swarm, f"x{index}", 2.0 + index)
+    wait_for_convergence(swarm)
+    assert sum_counter(swarm, "unmasked_join_uploads") == expected_count
+
+
 @pytest.mark.parametrize("value", [-1.0, pytest.param(-2.0, marks=expect_failure("exposed_uploads omits joins"))])
 def test_a_joined_model_that_differs_is_counted(value):
     swarm, _ = create_trainers()

@@ -54,6 +54,18 @@ def test_a_newcomer_that_lacks_the_joins_counts_the_authors(swarm):
     assert get_node(swarm, NAMES[0]).engine._stripes[0].step_author.needs_full_batch
 
 
+def test_a_returning_peer_counts_the_authors_of_any_stripe_that_has_caught_up():
+    swarm = create_swarm(NAMES[:1], stripe_count=2)
+    state = swarm.devices[NAMES[0]].state.replica
+    old_joins, old_accounts = state.joins, state.accounts[0]
+    for name in NAMES[1:]:
+        add_peer(swarm, name)
+    swarm.run_rounds(8)
+    state.joins, state.accounts[0] = JoinMap.from_mapping({state.join_id: old_joins[state.join_id]}), old_accounts
+    del state.join_totals
+    assert get_node(swarm, NAMES[0]).engine._stripes[1].step_author.needs_full_batch
+
+
 @pytest.mark.parametrize("last_value", [1.0, 0.0])
 def test_a_step_is_not_added_to_only_six_other_changes(last_value):
     swarm = create_swarm(NAMES, workload=FixedWorkload({"w": np.zeros(128)}), stripe_count=1)

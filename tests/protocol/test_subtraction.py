@@ -6,8 +6,12 @@ from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator import convergence
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.trees import HolderRequest, SumReply, SumRequest
-from tests.protocol.support import create_swarm, find_name, list_owners, submit_update, sum_counter
+from tests.protocol.faults import expect_failure
+from tests.protocol.support import create_swarm, find_name, list_owners, submit_update, sum_counter, wait_until
 from tests.simulation.sum_search import find_small_combinations, record_sums
+from tests.simulation.typist_inference import measure_inference
+
+LONE_RETRY = expect_failure("P822: after a single burst, the retry of a batch has no other updates to hide among")
 
 
 def create_rows(*groups):
@@ -62,7 +66,10 @@ def test_the_only_eight_updates_are_published_and_counted():
     assert sum_counter(swarm, "minimal_batch_uploads") == 8
 
 
-@pytest.mark.parametrize(("stopped_count", "as_step"), [(2, True)])
+@pytest.mark.parametrize(
+    ("stopped_count", "as_step"),
+    [(2, True), pytest.param(3, False, marks=LONE_RETRY)],
+)
 def test_the_rest_of_a_batch_whose_members_stop_joins_other_updates(stopped_count, as_step):
     swarm = create_idle_swarm(40)
     owners, stopped_names = list_owners(swarm), []
@@ -127,3 +134,32 @@ def test_the_retries_after_a_lost_collection_enter_other_batches(seed):
         swarm.run_rounds(8)
     assert {each.get_status().mixed_update_index for each in swarm.list_running()} == {1}
     assert sum_counter(swarm, "repeated_uploads") > 40 and recording.find_leaks(8) == []
+
+
+@pytest.mark.parametrize("has_next_updates", [True, pytest.param(False, marks=LONE_RETRY)])
+def test_an_owner_cannot_subtract_the_retry_of_a_lost_sum(has_next_updates):
+    swarm = create_idle_swarm(44)
+    (owner,), senders, lost_names = list_owners(swarm), [], []
+
+    def lose_sum(sender, receiver, message):
+        author_ids = body.header.manifest.list_author_ids() if isinstance(body := find_body(message), SumReply) else []
+        if 0 < len(author_ids) < 20 and receiver == owner and not senders:
+            senders.append(sender)
+            lost_names.extend(find_name(swarm, each) for each in author_ids)
+            swarm.scheduler.call_later(0, swarm.devices[sender].pause)
+        return None if sender in senders else message
+
+    swarm.network.intercept = lose_sum
+    with record_sums() as recording:
+        save_updates(swarm, swarm.devices)
+        wait_until(swarm, lambda: senders)
+        swarm.run_rounds(0.3)
+        save_updates(swarm, sorted(swarm.devices.keys() - lost_names) * has_next_updates)
+        swarm.run_rounds(8)
+    assert all(each.get_status().mixed_update_index == each.get_status().update_count for each in swarm.list_running())
+    assert recording.find_leaks(8) == []
+
+
+@expect_failure("K10: blocks and their manifests show who has typed a word")
+def test_blocks_that_are_compared_over_rounds_name_no_typist():
+    assert measure_inference("default", 16, 0.7, round_count=20)["named_from_blocks"] <= 3

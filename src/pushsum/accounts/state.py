@@ -133,9 +133,11 @@ class ReplicaState:
         """Return whether the swarm has `min_count` members. While the map of joins lacks weight, all authors count."""
         if self.join_totals.member_count >= min_count:
             return True
-        if self.get_weight_units(0) <= self.join_totals.weight_units_by_generation.total():
+        # A returning peer uploads in each stripe as soon as that one has caught up.
+        index = max(range(len(self.stripes)), key=self.get_weight_units)
+        if self.get_weight_units(index) <= self.join_totals.weight_units_by_generation.total():
             return False
-        manifests = self.accounts[0].total.manifest, self.progress[0].manifest
+        manifests = self.accounts[index].total.manifest, self.progress[index].manifest
         return any(len(each.list_author_ids()) >= min_count for each in manifests)
 
     def compute_joined_digest(self) -> int:

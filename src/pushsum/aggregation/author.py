@@ -220,7 +220,9 @@ class Author:
             total += Sum(term.header, term.mass if term.part.is_whole else self._round_part(term))
         commit = partial(self._save_slot, collection, selection.entries)
         if not selection.has_update:
-            return Upload(selection.kind, total.header, total.mass, False, commit, terms)
+            # Only a joined model hides another. A batch counts them as it counts the updates of a segment.
+            has_model = selection.kind.lane is Lane.MODEL and bool(total.mass.any())
+            return Upload(selection.kind, total.header, total.mass, False, commit, terms, b"\1" * has_model)
         context = self._context
         steps = compute_steps(context.state, self._stripe.index, context.settings.agreement_tolerance, total.mass)
         segments = find_updated_segments(self._stripe, total.mass, steps)

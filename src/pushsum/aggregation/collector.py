@@ -8,6 +8,7 @@ so end soon. See journal/block-drafts.md.
 import math
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
+from itertools import islice
 from weakref import ref
 
 from pushsum.accounts.sums import Lane, Sum
@@ -406,8 +407,17 @@ class Collector:
         is_first_loss = not finished.retry_count and len(finished.batches) > 1 and not finished.is_slow
         may_retry = is_first_loss and draft.offer_kind.lane is not Lane.STEP and self._tasks.epochs is None
         is_held_step = draft.offer_kind.lane is Lane.STEP and draft.offer_kind.needs_full_batch
+        lost = lost if lost and not self._has_next_updates(draft) else []
         if lost and (may_retry or (finished.collection.keeps_members and not is_held_step)):
             self._start_collection(draft, lost, finished.retry_count + 1)
+
+    def _has_next_updates(self, draft: BlockDraft) -> bool:
+        """Return whether the next block can hide lost updates. A retry among themselves may differ from a lost sum."""
+        if draft.offer_kind.lane is not Lane.UPDATE or not self._min_count:
+            return False
+        summed, offered = draft.total.manifest, (each.offer.manifest for each in self._deferred.values())
+        later = (each for each in offered if summed.overlaps(each) and summed | each != summed)
+        return len(list(islice(later, self._min_count + 1))) > self._min_count
 
     def _take_block(self, draft: BlockDraft) -> tuple[OpenCollection, Sum]:
         draft.author_ids &= {offer.author.peer_id for each in draft.running for offer in each.offers}
@@ -450,7 +460,9 @@ class Collector:
         elif self._may_drop_slow(offers) and not any(map(self._history.is_slowest, offers)):
             collection = replace(collection, straggler_timeout_s=_SLOW_TIMEOUTS * context.connections.timeouts.base_s)
         collection = replace(collection, keeps_live_members=self._keeps_live_members(draft, offers))
-        if self._min_count and sum(each.has_update for each in offers) >= 2 * self._batch_size:
+        update_count, is_held = sum(each.has_update for each in offers), draft.offer_kind.needs_full_batch
+        author_count = self._count_fast_authors() if is_held and not is_slow else 0
+        if 0 < self._min_count < update_count and max(update_count, author_count) >= 2 * self._batch_size:
             collection = replace(collection, min_update_count=min(self._min_count + 1, self._batch_size))
         task: SumTask
         if epochs is None or epochs.try_bypass_epoch(offers):

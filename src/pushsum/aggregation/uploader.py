@@ -149,7 +149,11 @@ class Uploader:
         if upload.has_update and not is_hidden and context.settings.upload_mode == "masked" and context.connections:
             context.counters["exposed_uploads"] += 1
             upload.record_exposure()
-        if lane is Lane.MODEL and body.masks is None and context.connections and mass.integers.any():
+        context.counters["unconnected_uploads"] += upload.has_update and not context.connections
+        has_other_models = (
+            body.masks is not None and body.segment_update_count >= context.settings.min_aggregation_count
+        )
+        if lane is Lane.MODEL and not has_other_models and context.connections and mass.integers.any():
             context.counters["unmasked_join_uploads"] += 1
         return True
 

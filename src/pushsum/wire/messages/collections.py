@@ -63,7 +63,7 @@ class Collection:
     straggler_timeout_s: Annotated[float, Range(0, 2**32)] | None = None
     # Whether a batch with a late member ends without a sum, so that the others hide that member in the next attempt.
     keeps_members: bool = False
-    # A batch that has shrunk to fewer updates goes on without them, since the collection's other authors can hide them.
+    # A batch that has shrunk to fewer updates goes on without them, since other authors can hide them.
     min_update_count: Count = 0
     # The same for all collections of one lane and term of an owner, which number them in the order of their starts.
     collector_id: Identifier = 0
