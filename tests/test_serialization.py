@@ -43,7 +43,7 @@ MEMBER_NAMES = {
         EntriesCounted WitnessWaitChanged AccountRenamed
         JoinSharingChanged MoveDecided RemainderAdded JoinUnsettled SparseUploadSent ForkPointsKept RivalInstalled
         ForkPointsInherited StepAnnounced
-        StepGapLeft ShareOpened ShareClosed""",
+        StepGapLeft ShareOpened ShareClosed TrainingWeightSaved""",
 }
 VALIDATED_VALUES = {
     TensorSchema: TensorSchema.from_tensors({"w": np.zeros((2, 3))}),

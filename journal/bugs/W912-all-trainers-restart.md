@@ -1,4 +1,4 @@
-# W912: pending steps count twice their mean if all peers stop and return in groups (open)
+# W912: pending steps count twice their mean if all peers stop and return in groups
 
 **Found by.** A tester (a language model), on real processes: first after a power loss of 33 peers with 8 stripes, then with default settings.
 
@@ -8,6 +8,12 @@ The steps moved the model by 1.8 to 2.0 times their mean in three runs, after SI
 **Cause.** The owner's table of trainers and the heartbeat's `training_weight` are only in memory. The first block after the restart counts only the trainers that have returned.
 The argument of [W321](W321-trainers-leave-the-divisor.md) does not apply, since the peers that have heard the announcements return with their disks.
 
-**Fix.** None has been tried. A peer could save the last `training_weight` with its clock, and reserve it as after a failover.
+**Fix.** While a trainer has a pending step whose base has no block, it saves each new `training_weight` that it hears. After a restart, its offers have that weight, and the owner reserves it as after a failover.
 
-**Test.** `tests/protocol/test_restart_of_all_trainers.py`, whose case with two groups is expected to fail.
+**Rejected.** Every peer could save the weight, and report it to its neighbors. But the last heartbeat of a slot often precedes its withdrawals, so each slot would begin with the last one's cohort.
+
+**Limit.** The first group knows only the trainers that its members had heard of, and none if it has no pending step from that base.
+
+**Cost.** Up to one small record for each heartbeat, without a sync, and 8 bytes in an offer before compression. Trainers that had withdrawn since shorten the steps of one base.
+
+**Test.** `tests/protocol/test_restart_of_all_trainers.py`.

@@ -28,7 +28,7 @@ MINIMAL = EntryOffer(
     0, Contact(1, 2, None), Manifest(), UploadKind(Lane.UPDATE), Capability.UNAVAILABLE, 0, False, False
 )
 BASE = StepBase(MAX_HEIGHT, MAX_COHORT_WEIGHT, True)
-ANNOUNCEMENT = Announcement(MAX_JOINED_WEIGHT, True, True, 5, BASE, MAX_HEIGHT - 1, True)
+ANNOUNCEMENT = Announcement(MAX_JOINED_WEIGHT, True, True, 5, BASE, MAX_HEIGHT - 1, True, 3.0)
 COMPLETE = EntryOffer(
     2,
     Contact(2**63 - 1, 2**63 - 2, "höst:1", "[2001:db8::1]:7400"),

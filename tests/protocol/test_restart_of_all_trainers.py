@@ -2,13 +2,11 @@
 
 import pytest
 
-from tests.protocol.faults import expect_failure, get_value
+from tests.protocol.faults import get_value
 from tests.protocol.test_announcements import announce_steps, save_steps, start_swarm
 
-FORGOTTEN_WEIGHT = expect_failure("W912: no peer saves the weight of the announced steps")
 
-
-@pytest.mark.parametrize("groups", [["abcd"], pytest.param(["ab", "cd"], marks=FORGOTTEN_WEIGHT)])
+@pytest.mark.parametrize("groups", [["abcd"], ["ab", "cd"]])
 def test_pending_steps_count_their_mean_after_all_peers_have_stopped(groups):
     swarm = start_swarm()
     announce_steps(swarm)

@@ -82,6 +82,7 @@ class Cohort:
         return max(announced_weight, expected_weight * is_first)
 
 
+NO_COHORT = Cohort(0, 0.0)
 # By ascending `step_count`. Each also stands for the bases since the one before it.
 Cohorts = Annotated[tuple[Cohort, ...], MaxLength(_MAX_COHORT_COUNT)]
 

@@ -321,6 +321,14 @@ class ShareClosed:
     is_receiver: bool
 
 
+@dataclass(frozen=True, slots=True)
+class TrainingWeightSaved:
+    """Replaces `StepLog.training_weight`."""
+
+    stripe_index: int
+    weight: float
+
+
 ReplicaRecord = (
     ContributionAdded
     | EntrySealed
@@ -358,6 +366,7 @@ ReplicaRecord = (
     | StepGapLeft
     | ShareOpened
     | ShareClosed
+    | TrainingWeightSaved
 )
 
 
@@ -431,6 +440,8 @@ def apply_record(state: ReplicaState, record: ReplicaRecord) -> None:
             replace_peer_id(
                 state, peer_id, first_label, drops_remainder=drops_remainder, move_account_id=move_account_id
             )
+        case TrainingWeightSaved(index, weight):
+            state.step_logs[index] = replace(state.step_logs[index], training_weight=weight)
         case StepAnnounced(step):
             state.announced_step = step
         case StepGapLeft(min_label):

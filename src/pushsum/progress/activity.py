@@ -4,7 +4,7 @@ import math
 from collections.abc import Sequence
 from dataclasses import dataclass, field, replace
 
-from pushsum.accounts.cohorts import AnnouncedStep, StepBase, StepStart, find_first_cohort
+from pushsum.accounts.cohorts import NO_COHORT, AnnouncedStep, Cohort, StepBase, StepStart, find_first_cohort
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.step_log import StepEntry
@@ -173,10 +173,11 @@ class Announcer:
         header: SumHeader,
         kind: UploadKind,
         min_weight: float = 0.0,
+        previous: Cohort = NO_COHORT,
     ) -> EntryOffer | None:
         """Return the offer to send now, if any. `entries` and `header` are those of the next upload.
 
-        A next step is announced with at least `min_weight`.
+        A next step is announced with at least `min_weight`. `previous` has the trainers that an earlier run knew.
         """
         context, activity, index = self._context, self._activity, self._stripe_index
         next_weight = activity.get_next_weight(context.clock.now, is_stopping=offerer.is_stopping)
@@ -198,6 +199,11 @@ class Announcer:
         last_count = max((each.last_base_step_count if each.base else step_count for each in entries), default=0)
         is_first = is_untrained(context.state)
         announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_count, self._is_new)
+        if previous.weight:
+            last_count = max(last_count, previous.step_count)
+            announcement = replace(
+                announcement, last_base_step_count=last_count, is_new=False, previous_weight=previous.weight
+            )
         offer = offerer.create_offer(index, header.manifest, kind, has_update=True, step_weight=step_weight)
         offer = replace(offer, announcement=announcement)
         self._offered, self._renew_at = (offer, heartbeat), context.clock.now + renewal_rounds * context.clock.period_s

@@ -8,17 +8,17 @@ from itertools import takewhile
 import numpy as np
 
 from pushsum.accounts.author_log import EntryId, IndexRange
-from pushsum.accounts.cohorts import StepBase
+from pushsum.accounts.cohorts import NO_COHORT, Cohort, StepBase, find_first_cohort
 from pushsum.accounts.grid import compute_training_steps, find_fine_segments, find_large_segments
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.parts import Part
-from pushsum.accounts.records import SparseUploadSent, StepLent, StepSaved, StepsUploaded
+from pushsum.accounts.records import SparseUploadSent, StepLent, StepSaved, StepsUploaded, TrainingWeightSaved
 from pushsum.accounts.step_log import SparseUpload, StepEntry, StepLog, combine_bounds, combine_rms
 from pushsum.accounts.step_remainder import compute_remainder_factor
 from pushsum.accounts.sums import Lane, SumHeader, Term, add_masses, decode_mass
 from pushsum.aggregation.uploader import Upload
 from pushsum.base.arrays import Array, Float64Array
-from pushsum.base.weights import to_float
+from pushsum.base.weights import MAX_JOINED_WEIGHT, to_float
 from pushsum.codec.exact import encode_fixed_point, round_to_fixed_point
 from pushsum.codec.fixed_point import FixedPoint, Segments
 from pushsum.codec.masked_sums import measure_extent
@@ -88,6 +88,9 @@ class StepAuthor:
         # Until its first upload, that step's `data` and narrow integers. Decoding takes a third of an invitation.
         self._unsent_mass: tuple[bytes, FixedPoint] | None = None
         self._loan: _Loan | None = None
+        # Those of the last step of an earlier run, and that run's `StepLog.training_weight`.
+        self._resumed_indexes = self.log.entries[-1].update_indexes if self.log.entries else None
+        self._resumed_weight = self.log.training_weight
         wait_s = _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
         # New settings do not repeat the wait, but a shorter round period shortens it.
         self._offer_at = min(activity.first_offer_times.get(stripe_index, math.inf), context.clock.now + wait_s)
@@ -184,11 +187,15 @@ class StepAuthor:
         if route is None or self._replica.synced_at is None or context.state.is_forked:
             return None
         entries, _, header = self._select_entries(self._count_lent_entries())
+        previous = self._find_previous_cohort()
+        self._save_training_weight(max(route.heartbeat.training_weight, previous.weight))
         if not (offerer.is_stopping or context.clock.is_due(self._offer_at)):
             # The announcement of the next step replaces the owner's row for the saved ones.
             kind, min_weight = self._create_kind(), to_float(header.weight_units)
-            return self._announcer.take_offer(offerer, route.heartbeat, [], SumHeader(), kind, min_weight)
-        offer = self._announcer.take_offer(offerer, route.heartbeat, entries, header, self._create_kind())
+            return self._announcer.take_offer(offerer, route.heartbeat, [], SumHeader(), kind, min_weight, previous)
+        offer = self._announcer.take_offer(
+            offerer, route.heartbeat, entries, header, self._create_kind(), 0.0, previous
+        )
         if offer is None or not offer.has_update:
             return offer
         self._is_slow = offerer.is_slow
@@ -247,6 +254,19 @@ class StepAuthor:
             self._growing_until = clock.now + min(_GROWTH_WAIT_ROUNDS * clock.period_s, clock.staleness_limit_s / 4)
         if is_stopping:
             self._growing_until = -math.inf
+
+    def _find_previous_cohort(self) -> Cohort:
+        """Return the weight that an earlier run knew to be in progress, while no block has counted its last step."""
+        entry = self.log.find_entry(self._resumed_indexes[0]) if self._resumed_indexes else None
+        if entry is None or find_first_cohort(self._replica.progress.cohorts, entry.last_base_step_count):
+            return NO_COHORT
+        return Cohort(entry.last_base_step_count, min(self._resumed_weight, MAX_JOINED_WEIGHT))
+
+    def _save_training_weight(self, weight: float) -> None:
+        entries, cohorts = self.log.entries, self._replica.progress.cohorts
+        is_needed = entries and not find_first_cohort(cohorts, entries[-1].last_base_step_count)
+        if is_needed and weight != self.log.training_weight:
+            self._context.write(TrainingWeightSaved(self._stripe.index, weight), False)
 
     def _has_update(self, entries: list[StepEntry]) -> bool:
         """Zeros hide no other step, and need no batch to hide them."""

@@ -117,6 +117,8 @@ class TrainerTable:
             self.new_weight += announcement.next_weight
             if announcement.is_new and _LOST_ID in self._rows:
                 self._add_lost_weight(announcement.next_weight, progress)
+        if announcement.previous_weight and not find_first_cohort(progress.cohorts, announcement.last_base_step_count):
+            self._raise_lost_weight(announcement.previous_weight, progress)
         author_id, base, excess_weight = peer_id, announcement.base or _NO_BASE, 0.0
         if manifest:
             author_id, self._manifests[peer_id] = int.from_bytes(_get_label_rows(manifest)[:8], "little"), manifest
@@ -232,6 +234,13 @@ class TrainerTable:
 
     def clear(self) -> None:
         self._rows, self._manifests = {}, {}
+
+    def _raise_lost_weight(self, weight: float, progress: Progress) -> None:
+        """Reserve what a trainer had heard before its restart. All owners may have stopped since."""
+        rows = np.frombuffer(self._rows.get(_LOST_ID, b""), _ROW_DTYPE)
+        rows = rows[rows["max_base_step_count"] >= progress.step_count]
+        if weight > rows["next_weight"].sum():
+            self.reserve_lost_weight(weight, self._clock.now, progress)
 
     def _add_lost_weight(self, weight: float, progress: Progress) -> None:
         """A trainer that the previous owner did not count must not stand in for one that has yet to arrive."""

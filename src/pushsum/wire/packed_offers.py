@@ -21,7 +21,7 @@ from pushsum.wire.messages.offers import MAX_OFFER_COUNT, Announcement, EntryOff
 RoutedOffer = tuple[EntryOffer, int]
 
 # The fields that most rows share come first, so that zlib finds one long match for them.
-_HEAD = struct.Struct("<HBHBIIIBIIIQQdddIQQ")
+_HEAD = struct.Struct("<HBHBIIIBIIIQQddddIQQ")
 _HAS_UPDATE, _IS_SLOW, _MAY_LEND, _NEEDS_ALL_ROWS = 1, 2, 4, 8
 _HAS_ANNOUNCEMENT, _IS_EXPLICIT, _IS_FIRST, _HAS_BASE, _IS_FIRST_BASE, _IS_NEW = 16, 32, 64, 128, 256, 512
 _ANNOUNCEMENT_FLAGS = _IS_EXPLICIT | _IS_FIRST | _HAS_BASE | _IS_FIRST_BASE | _IS_NEW
@@ -119,6 +119,7 @@ def _encode_row(offer: EntryOffer, hop_count: int) -> bytes:
         announcement.last_base_step_count,
         announcement.next_weight,
         base.announced_weight,
+        announcement.previous_weight,
         offer.step_weight,
         offer.position,
         author.incarnation,
@@ -132,7 +133,7 @@ def _decode_row(data: bytes, offset: int, groups: tuple[OfferGroup, ...], offers
     fields = _HEAD.unpack_from(data, offset)
     group_index, hop_count, flags, capability = fields[:4]
     data_size, parts_size, levels_size, divisor_size, address_size, rendezvous_size = fields[4:10]
-    announced, (step_weight, position, incarnation, peer_id) = fields[10:15], fields[15:]
+    announced, (step_weight, position, incarnation, peer_id) = fields[10:16], fields[16:]
     start = offset + _HEAD.size
     manifest = Manifest(data[start : (start := start + data_size)], data[start : (start := start + parts_size)])
     step_levels = data[start : (start := start + levels_size)]
@@ -168,11 +169,19 @@ def _decode_row(data: bytes, offset: int, groups: tuple[OfferGroup, ...], offers
 
 @lru_cache(maxsize=_MAX_CACHED_ANNOUNCEMENT_COUNT)
 def _decode_announcement(
-    flags: int, renewal_rounds: int, step_count: int, last_step_count: int, next_weight: float, announced_weight: float
+    flags: int,
+    renewal_rounds: int,
+    step_count: int,
+    last_step_count: int,
+    next_weight: float,
+    announced_weight: float,
+    previous_weight: float,
 ) -> Announcement:
     """Trainers with equal weights and bases share the result, which saves checks and garbage collection."""
     base = StepBase(step_count, announced_weight, flags & _IS_FIRST_BASE > 0) if flags & _HAS_BASE else None
     is_explicit, is_first, is_new = flags & _IS_EXPLICIT > 0, flags & _IS_FIRST > 0, flags & _IS_NEW > 0
-    announcement = Announcement(next_weight, is_explicit, is_first, renewal_rounds, base, last_step_count, is_new)
+    announcement = Announcement(
+        next_weight, is_explicit, is_first, renewal_rounds, base, last_step_count, is_new, previous_weight
+    )
     _check_announcement(announcement, 0)
     return announcement

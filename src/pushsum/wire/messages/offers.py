@@ -35,6 +35,8 @@ class Announcement:
     last_base_step_count: Height = 0
     # Whether the trainer has heard no later heartbeat of an owner that it has told, whose weight would include it.
     is_new: bool = False
+    # If its steps are of an earlier run: the last `Heartbeat.training_weight` of that run.
+    previous_weight: Annotated[float, Range(0, MAX_JOINED_WEIGHT)] = 0.0
 
 
 # It is never modified. An owner creates one for each trainer in every round, which would take 2 us more if frozen.
