@@ -175,19 +175,27 @@ class StripeModel:
             return None
         return np.array([math.fsum(each.weight for each in blocks) for blocks in leads])
 
+    def _find_base(self, step: Step) -> int:
+        """Return the set of the steps that its author had at its announcement, or without one at its save."""
+        if step.announcement is not None:
+            return step.announcement.bases[self._index]
+        return _unite(each.steps for each in self.list_blocks(step.known_blocks[self._index]))
+
     def _check_mean(self, branch: BranchModel, base_steps: int, name: str) -> None:
         """Each announced step from `base_steps` must be divided by at least the weight of all that `branch` has."""
         base, weights, divisors = branch.bases[base_steps], dict[object, float](), dict[Step, float]()
-        seen_clients = set[object]()
+        seen_ids = set[int]()
         for block in self.list_blocks(branch.blocks):
             for step in block.coefficients:
-                if step.announcement is None or step.announcement.bases[self._index] != base_steps:
+                if self._find_base(step) != base_steps:
                     continue
                 # An author's later step from that base follows its first, whether or not that had to be counted.
-                if step.announcement.client in seen_clients or not step.bit & branch.steps:
+                if step.author_id in seen_ids or not step.bit & branch.steps:
                     continue
-                seen_clients.add(step.announcement.client)
-                if step.announcement not in base.announcements:
+                seen_ids.add(step.author_id)
+                if step.announcement is None or step.announcement not in base.announcements:
+                    continue
+                if step.announcement.client in weights:
                     continue
                 weight = step.applied_weight or step.weight
                 # Its author had not seen the first block, which had not seen its weight. See docs/guarantees.md.
