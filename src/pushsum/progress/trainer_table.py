@@ -117,7 +117,9 @@ class TrainerTable:
             self.new_weight += announcement.next_weight
             if announcement.is_new and _LOST_ID in self._rows:
                 self._add_lost_weight(announcement.next_weight, progress)
-        if announcement.previous_weight and not find_first_cohort(progress.cohorts, announcement.last_base_step_count):
+        # A table that still has this trainer has outlasted its restart.
+        is_forgotten = previous is None and announcement.previous_weight > 0
+        if is_forgotten and not find_first_cohort(progress.cohorts, announcement.last_base_step_count):
             self._raise_lost_weight(announcement.previous_weight, progress)
         author_id, base, excess_weight = peer_id, announcement.base or _NO_BASE, 0.0
         if manifest:
