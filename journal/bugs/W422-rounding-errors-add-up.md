@@ -43,6 +43,7 @@ Uploads' errors average out over the trainers, and these two do not, so they dom
 | Before | 0.13 | 0.21 | 0.23 | 0.23 |
 | With the owner's error carried | 0.13 | 0.15 | 0.12 | 0.12 |
 
+With Gemline's model on 8 phones, where the uploads dominate, the embedding table is 0.29 away after 10 rounds of a 10-round schedule. The first table's 0.34 is of a 40-round one.
 The error is lost when the term ends, after 16 to 32 rounds, so it still grows with the root of their number. A block takes at most as much error as it has steps, in each segment, or a tensor that nobody trains would get noise.
 It costs the owner one more rotation for each block, and two float64 arrays of its stripe. Blocks with sparse rows carry nothing.
 

@@ -6,13 +6,15 @@
 
 | Form | State |
 |---|---|
-| A step makes a tiny variance negative, in a matrix or a long vector whose name does not mark it. | Fixed for a tensor whose values are all positive, some under a quarter of their RMS. Its steps get the fine grid, are rounded up, and are not compressed. |
+| A step makes a tiny variance negative, in a matrix or a long vector whose name does not mark it. | Fixed for a tensor whose values are all positive, in the branch's origin too, and some under a quarter of their RMS. Its steps get the fine grid, are rounded up, and are not compressed. |
 | A compressed step adds noise to pruned weights. | Fixed if the step keeps zeros in a sixteenth of a matrix, in runs of 64 values that also have a weight and a change. That step is not compressed. |
 | A value under about 1e-11 of the RMS is lost, also in a small tensor. | Open. |
 
 The fixes are in `progress/small_values.py`. They read the model, so they need no role in the schema.
 
-**Cost.** Such a model's steps take the bytes of uncompressed ones, and a variance 24 more bits a value. Other models pay for a sample of 256 to 512 runs in each segment.
+**Wrong guess: the present values suffice.** A load that adds 1 to a Gaussian matrix in each step makes it positive, and its next four steps took five times the bytes. The origin now records which segments were positive. A branch from an earlier release has none.
+
+**Cost.** Such a model's steps take the bytes of uncompressed ones, and a variance 24 more bits a value. All 80 steps of 10 rounds of the Gemline example stayed compressed. Other models pay for a sample of 256 to 512 runs in each segment.
 
 **Why the rest stays.**
 

@@ -110,3 +110,25 @@ def test_steps_on_a_constant_matrix_are_compressed(monkeypatch, value):
     training, _ = create_training(monkeypatch, value)
     training.submit_step(training.nodes[0], scale=0.01)
     assert all(log.entries[0].rms for log in training.nodes[0].state.step_logs)
+
+
+def test_a_matrix_that_training_has_made_positive_is_no_variance(monkeypatch):
+    training, _ = create_training(monkeypatch, np.linspace(-1, 1, MATRIX.stop - MATRIX.start))
+    for node in training.nodes:
+        training.save_step(node, np.full(SCHEMA.size, 1.01, np.float32), compress=False)
+    training.wait_until_published()
+    assert 0 < training.nodes[0].engine.get_estimate()[MATRIX].min() < 0.02
+    training.submit_step(training.nodes[0], scale=0.01)
+    assert all(log.entries[0].rms for log in training.nodes[0].state.step_logs)
+
+
+def test_steps_that_keep_pruned_weights_share_a_full_batch_with_others(monkeypatch):
+    model = np.resize(np.float32([0, 1, 0, -1]), SCHEMA.size)
+    monkeypatch.setattr("tests.engine.swarm.Node.create_marker", lambda _: model)
+    training = Training(8, step_rows="all", small_batch_policy="hold")
+    for index, node in enumerate(training.nodes):
+        delta = training.rng.standard_normal(SCHEMA.size, np.float32)
+        training.save_step(node, delta * (model != 0) if index % 2 else delta)
+    assert [bool(each.state.step_logs[0].entries[0].rms) for each in training.nodes] == [True, False] * 4
+    training.wait_until_published()
+    assert measure_error(training, MATRIX) < 0.1 and not training.swarm.sum_counters()["exposed_uploads"]

@@ -14,7 +14,7 @@ from pushsum.accounts.layout import MAX_STRIPE_COUNT
 from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.accounts.parts import Part
 from pushsum.accounts.sums import Height, Identifier, compute_model_digest
-from pushsum.base.arrays import Array
+from pushsum.base.arrays import Array, Bounds
 from pushsum.base.constraints import MaxLength
 from pushsum.codec.random_bits import generate_random_words
 
@@ -39,6 +39,8 @@ class BranchOrigin:
     model_sketch: ModelSketch = ()
     # Likewise with the plain updates, if there were any. An adoption moves a part of those into the joined models.
     estimate_sketch: ModelSketch = ()
+    # A bit for each segment of the stripe: whether all its values were positive.
+    positive_segments: bytes = b""
 
     def select_stripe(self, stripe_index: int) -> "BranchOrigin":
         """Return the origin with only that stripe's part of `model_sketch` and `estimate_sketch`."""
@@ -81,6 +83,11 @@ class OriginClaim:
         if self.common_stripe_count != other.common_stripe_count:
             return self.common_stripe_count > other.common_stripe_count
         return is_first_kept(self, self.step_count, other, other.step_count)
+
+
+def find_positive_segments(values: Array, bounds: Bounds) -> Array:
+    is_positive: Array = np.minimum.reduceat(values, bounds[:-1]) > 0
+    return is_positive
 
 
 def are_compatible(first: BranchOrigin | None, second: BranchOrigin | None) -> bool:

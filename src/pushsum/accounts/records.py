@@ -14,7 +14,7 @@ from pushsum.accounts.copies import replace_peer_id
 from pushsum.accounts.forks import ForkPoint, copy_fork_point, list_fork_points, select_rivals
 from pushsum.accounts.joins import Join, decode_joins
 from pushsum.accounts.labels import leave_step_gap, relabel_covered_steps
-from pushsum.accounts.origins import BranchOrigin, are_compatible
+from pushsum.accounts.origins import BranchOrigin, are_compatible, find_positive_segments
 from pushsum.accounts.remainder_shares import MAX_RECEIVED_SHARE_COUNT, OpenShare
 from pushsum.accounts.state import ReplicaState, WitnessWait
 from pushsum.accounts.step_log import SparseUpload, StepEntry
@@ -508,7 +508,9 @@ def _apply_step_record(
         case BranchInstalled(_, header, data, divisors, is_replacement):
             dtype = np.dtype(state.schema.estimate_dtype)
             values = decode_branch_values(data, stripe.bounds, dtype) if data else state.compute_origin(index)
-            header = header if data else replace(header, origin=BranchOrigin.from_values(values))
+            if not data:
+                positive = np.packbits(find_positive_segments(values, stripe.bounds)).tobytes()
+                header = replace(header, origin=replace(BranchOrigin.from_values(values), positive_segments=positive))
             installed = (Progress({}) if is_replacement else progress).install_branch(Branch(header, values))
             if is_replacement:
                 state.progress[index] = progress = installed

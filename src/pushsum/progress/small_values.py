@@ -3,10 +3,9 @@
 See journal/bugs/W423-values-far-below-the-rms.md.
 """
 
-from itertools import pairwise
-
 import numpy as np
 
+from pushsum.accounts.origins import find_positive_segments
 from pushsum.accounts.state import ReplicaState
 from pushsum.base.arrays import Array
 from pushsum.compression.rows import ROW_SIZE, get_row_layout
@@ -20,34 +19,35 @@ _SAMPLE_ROW_COUNT = 256
 
 
 def find_variance_segments(state: ReplicaState, stripe_index: int) -> Array:
-    """Return whether each segment of the model has only positive values, some of them small."""
-    values, bounds = _get_model(state, stripe_index), state.stripes[stripe_index].bounds
-    return np.array([_is_variance(values[start:stop]) for start, stop in pairwise(bounds)], np.bool_)
+    """Return whether each segment had only positive values before the training, and still has, some of them small."""
+    return _read_model(state, stripe_index)[1]
 
 
 def may_compress(state: ReplicaState, delta: Array) -> bool:
     """Return False if the noise of a compressed `delta` would reach a variance, or weights that are pruned."""
     for stripe in state.stripes:
-        values, changes = _get_model(state, stripe.index), stripe.select(delta)
-        is_compressible = get_row_layout(state.schema, stripe).is_compressible
-        for index in np.flatnonzero(is_compressible).tolist():
+        (values, is_variance), changes = _read_model(state, stripe.index), stripe.select(delta)
+        for index in np.flatnonzero(get_row_layout(state.schema, stripe).is_compressible).tolist():
             segment = slice(*stripe.bounds[index : index + 2])
-            if _is_variance(values[segment]) or _is_pruned(values[segment], changes[segment]):
+            if is_variance[index] or _is_pruned(values[segment], changes[segment]):
                 return False
     return True
 
 
-def _get_model(state: ReplicaState, stripe_index: int) -> Array:
-    if (branch := state.progress[stripe_index].merged) is not None:
-        return branch.values
-    return state.compute_origin(stripe_index, state.find_provisional_total(stripe_index))
-
-
-def _is_variance(values: Array) -> bool:
-    # Nearly every other tensor has a negative value in its first row.
-    if values[:ROW_SIZE].min() <= 0:
-        return False
-    return bool(0 < values.min() < _MAX_VARIANCE_RATIO * compute_rms(values, (0, len(values)))[0])
+def _read_model(state: ReplicaState, stripe_index: int) -> tuple[Array, Array]:
+    """Return the stripe's values, and the result of `find_variance_segments`."""
+    bounds = state.stripes[stripe_index].bounds
+    if (branch := state.progress[stripe_index].merged) is None:
+        values = state.compute_origin(stripe_index, state.find_provisional_total(stripe_index))
+        is_variance = find_positive_segments(values, bounds)
+    else:
+        values, origin = branch.values, branch.header.origin
+        bits = np.frombuffer((origin.positive_segments if origin else b"").ljust(len(bounds), b"\0"), np.uint8)
+        is_variance = np.unpackbits(bits, count=len(bounds) - 1).astype(np.bool_)
+    for index in np.flatnonzero(is_variance).tolist():
+        segment = values[bounds[index] : bounds[index + 1]]
+        is_variance[index] = 0 < segment.min() < _MAX_VARIANCE_RATIO * compute_rms(segment, (0, len(segment)))[0]
+    return values, is_variance
 
 
 def _is_pruned(values: Array, changes: Array) -> bool:
