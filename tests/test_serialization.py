@@ -34,7 +34,7 @@ MEMBER_NAMES = {
     ShareRecord: """
         ReplicaChanged JoinSaved ReceiptIssued CheckpointSaved SavedContacts SavedClock DirectoryIdentity
         CopyDetected SwarmLeft StepPending StepSettled DownloadStarted PieceSaved DownloadFinished UpgradeChanged
-        MetricIdsSent SavedLink""",
+        MetricIdsSent SavedLink SwarmTrainingStated""",
     ReplicaRecord: """
         ContributionAdded EntrySealed SlotsAdded EntryAdded BlockApplied BlockReplicated AccountInstalled
         JoinsMerged PeerIdReplaced JoinAdopted GenerationStarted StepSaved StepDropped StepBlockApplied

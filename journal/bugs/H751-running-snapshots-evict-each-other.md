@@ -7,7 +7,7 @@ All estimates were right, but a copy was not current while it had no connection.
 
 **Cause.** `Connections.register` took another incarnation of a peer id for a restart.
 
-**Fix.** A neighbor that sees a replaced incarnation return, while its replacement has answered a ping, has proof that two runs overlap. It sends `PeerIdConflict` to the greater incarnation, which takes a new id like any copy (`overlay/incarnations.py`).
+**Fix.** A neighbor that sees a replaced incarnation return, while its replacement has answered a ping, has proof that two runs overlap. It sends `PeerIdConflict` to the greater incarnation, which takes a new id like any copy (`overlay/incarnations.py`) if the conflict [lasts](H941-outdated-snapshot-replaces-id-of-original.md).
 
 | Rejected | Reason |
 |---|---|

@@ -26,3 +26,4 @@ Secret shares on two neighbors would postpone the exposure until the sum is void
 The fault search no longer exempts leavers from its check of `hold`. On real processes under `hold`, `leave` timed out while the owner was down, and returned after its restart with no exposure.
 
 **Cost.** With `hold`, `leave` times out for good if an update was retried past a destroyed owner, or was pending in a copied directory, and for the last but one member if it has had an update. `suspend` still returns.
+An update that was pending at an ordinary restart delays it by up to 360 rounds while most of the weight sleeps ([L500](L500-restored-snapshot-in-a-sleeping-swarm.md)): 338 rounds with 4 of 12 simulated peers running.

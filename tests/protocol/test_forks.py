@@ -7,7 +7,8 @@ import pytest
 
 from pushsum.testing.simulator.swarm_checks import complete_handover
 from pushsum.wire.messages import PeerHello
-from tests.protocol.faults import expect_failure, for_each_mixing, get_value, set_owner
+from pushsum.wire.messages.catch_up import CatchUpRequest
+from tests.protocol.faults import expect_failure, find_body, for_each_mixing, get_value, set_owner
 from tests.protocol.scenarios import assert_settles_at
 from tests.protocol.support import (
     FixedWorkload,
@@ -177,6 +178,27 @@ def test_all_but_one_of_the_idle_snapshots_that_run_together_take_a_new_id(is_ow
     for name in names:
         swarm.submit_update(name, {"w": np.full(8, 4.0)})
     assert_converges_to(swarm, 1.0 + len(names))
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_a_running_owner_keeps_its_id_beside_an_outdated_snapshot(seed):
+    def drop_catch_up(sender, receiver, message):
+        return None if sender == "z" and isinstance(find_body(message), CatchUpRequest) else message
+
+    swarm = create_swarm("abcd", stripe_count=1, seed=seed, workload=FixedWorkload({"w": np.ones(8)}))
+    set_owner(swarm, "a")
+    backup, peer_id = swarm.take_backup("a"), get_peer_id(swarm, "a")
+    swarm.submit_update("a", {"w": np.full(8, 4.0)})
+    assert_converges_to(swarm, 2.0)
+    swarm.add_host("z", "bc")
+    # The download that shows the snapshot to be outdated takes a round.
+    swarm.network.intercept = drop_catch_up
+    swarm.restore_backup(backup, "z", keeps_identity=True).start()
+    swarm.run_rounds(1)
+    swarm.network.intercept = None
+    swarm.run_rounds(10)
+    assert get_peer_id(swarm, "a") == peer_id != get_peer_id(swarm, "z")
+    assert len(swarm.devices["b"].state.replica.accounts[0].by_id) == 1
 
 
 def test_the_delayed_hello_of_a_stopped_run_does_not_make_its_restart_take_a_new_id():

@@ -188,6 +188,48 @@ def test_new_phones_do_not_dilute_the_plain_updates_of_a_sleeping_swarm(joined_v
     assert_converges_to(swarm, 8.0)
 
 
+def restart_new_phones_without_seeds():
+    """Return a trained swarm at 8 that sleeps. Its new phones "x" and "y" have restarted while all seeds are down."""
+    swarm = create_seeded_swarm(["none"] * 2, min_cohort_count=1)
+    for _ in range(5):
+        for name in ("phone0", "phone1"):
+            submit_update(swarm, name, 1.0, as_step=True)
+        swarm.run_rounds(8)
+    submit_update(swarm, "phone0", 4.0)
+    assert_converges_to(swarm, 8.0)
+    for name in ("phone0", "phone1"):
+        swarm.devices[name].stop()
+    for name in "xy":
+        add_phone(swarm, name, nat_kind="none")
+    swarm.run_rounds(10)
+    for seed in swarm.seeds.values():
+        seed.stop(is_power_lost=True, destroys_disk=False)
+    for name in "xy":
+        swarm.devices[name].stop(is_power_lost=True)
+    for name in "xy":
+        swarm.devices[name].start()
+    swarm.run_rounds(20)
+    assert get_node(swarm, "x").engine.online_peer_count == 2
+    return swarm
+
+
+def test_new_phones_that_restart_while_the_seeds_are_down_do_not_dilute_a_sleeping_swarm():
+    swarm = restart_new_phones_without_seeds()
+    for host in (*swarm.seeds.values(), swarm.devices["phone0"], swarm.devices["phone1"]):
+        host.start()
+    swarm.run_rounds(40)
+    assert_converges_to(swarm, 8.0)
+
+
+def test_new_phones_stop_waiting_for_the_trained_model_once_the_seeds_are_emptied():
+    swarm = restart_new_phones_without_seeds()
+    assert not get_node(swarm, "x").is_current
+    for seed in swarm.seeds.values():
+        seed.start()
+    replace_seeds(swarm)
+    wait_until(swarm, lambda: all(get_node(swarm, name).is_current for name in "xy"), max_rounds=60)
+
+
 @pytest.mark.parametrize("is_replaced", [False, True])
 def test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm(is_replaced):
     def train_phones(names, value):

@@ -35,6 +35,7 @@ from pushsum.core.state import (
     StepPending,
     StepSettled,
     SwarmLeft,
+    SwarmTrainingStated,
 )
 from pushsum.core.writer import RecordWriter
 from pushsum.engine.engine import Engine
@@ -146,7 +147,8 @@ class ShareNode:
             self._restart_engine()
         self.metrics.advance(self.state.replica.peer_id, self.counters["bytes_sent"], lambda: self.is_current)
         self.overlay.advance(avoids_relaying=self.run_state in HANDOVER_STATES or self.engine.is_leaf)
-        self.engine.advance(self.overlay.is_reachable, self.overlay.membership.referrals.swarm_stage is Stage.TRAINED)
+        self._save_swarm_stage()
+        self.engine.advance(self.overlay.is_reachable, self.state.has_swarm_trained)
         self.upgrade.advance(self.engine, is_leaving=self.run_state is RunState.LEAVING)
         self._resume_old_step()
         self._settle_steps()
@@ -315,6 +317,13 @@ class ShareNode:
         if is_due or versions != self._saved_versions:
             self._saved_versions = versions
             self.save_clock()
+
+    def _save_swarm_stage(self) -> None:
+        """After a restart, new peers can reach each other before any seed, and must still await the trained model."""
+        referrals = self.overlay.membership.referrals
+        has_trained = referrals.swarm_stage is Stage.TRAINED
+        if has_trained != self.state.has_swarm_trained and referrals.has_answer and not self.engine.has_trained:
+            self.writer.write_record(SwarmTrainingStated(has_trained), sync=True)
 
     def _save_first_mix(self) -> None:
         """After a power loss, an estimate that seems never to have mixed would not become stale."""

@@ -87,6 +87,8 @@ class ShareState:
     covered_metric_ids: bytes = b""
     link: SavedLink = field(default_factory=SavedLink)
     deferred_metrics: dict[str, MetricValue] = field(default_factory=dict)
+    # The last statement of the dedicated seeds to this peer, before it had the trained model.
+    has_swarm_trained: bool = False
 
     @property
     def schema(self) -> TensorSchema:
@@ -183,6 +185,11 @@ class CopyDetected:
 
 
 @dataclass(frozen=True, slots=True)
+class SwarmTrainingStated:
+    has_swarm_trained: bool
+
+
+@dataclass(frozen=True, slots=True)
 class SwarmLeft:
     pass
 
@@ -233,6 +240,7 @@ ShareRecord = (
     | UpgradeChanged
     | MetricIdsSent
     | SavedLink
+    | SwarmTrainingStated
 )
 
 
@@ -275,6 +283,8 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
             state.rollback_count += 1
             # The original may have sent them.
             state.deferred_metrics = {}
+        case SwarmTrainingStated(has_swarm_trained):
+            state.has_swarm_trained = has_swarm_trained
         case SwarmLeft():
             state.has_left = True
         case DownloadStarted(generation):

@@ -77,6 +77,8 @@ from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 
 # A lone peer's epoch needs no message, and ends in two further passes. A read then has its updates in both mixings.
 _MAX_LONE_PASS_COUNT = 8
+# A peer takes a new id once its neighbors have reported another process with its id for this long.
+_ID_CONFLICT_ROUNDS = 4
 
 
 class _FirstContact(enum.Enum):
@@ -138,7 +140,7 @@ class Engine:
                 )
             )
         self._context = context
-        self._has_id_conflict = False
+        self._has_id_conflict, self._first_conflict_at = False, -math.inf
         self._has_no_contacts = is_alone
         self._min_label = get_clock_label(wall_time)
         self._has_adopted, self._model_digest = False, state.compute_joined_digest()
@@ -377,8 +379,11 @@ class Engine:
         self._joins.merge_joins(joins)
 
     def record_id_conflict(self) -> None:
-        """Note that another process runs with this peer's id."""
-        self._has_id_conflict = True
+        """Note that another process runs with this peer's id. An outdated snapshot gives it up after one download."""
+        clock = self._context.clock
+        if clock.now > self._first_conflict_at + clock.staleness_limit_s + _ID_CONFLICT_ROUNDS * clock.period_s:
+            self._first_conflict_at = clock.now
+        self._has_id_conflict |= clock.now >= self._first_conflict_at + _ID_CONFLICT_ROUNDS * clock.period_s
 
     def mark_revoked_joins(self) -> None:
         self._joins.mark_revoked_joins()

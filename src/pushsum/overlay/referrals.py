@@ -59,6 +59,11 @@ class ReferralClient(OverlayComponent):
         return max((referrals.stage for referrals, _ in self._answers.values()), default=Stage.NEW)
 
     @property
+    def has_answer(self) -> bool:
+        """Whether any dedicated seed has stated a stage in this run."""
+        return any(answered_at > -math.inf for _, answered_at in self._answers.values())
+
+    @property
     def has_found_swarm(self) -> bool:
         """Whether a dedicated seed has stated that the swarm has members, and this peer is connected to enough."""
         return self.swarm_stage > Stage.NEW and len(self._connections) >= _MIN_CONNECTION_COUNT
