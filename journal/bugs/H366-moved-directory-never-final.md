@@ -21,6 +21,8 @@ A killed original may have gone on after the copy and have blocks that nobody ha
 | Most of the weight, or a deadline | The original's side passes its own deadline, so a clone could lose final updates, which it could not before. |
 | Meeting the members one after another | One that was met early can join the original's side later. A claim that the original obeys would close that, but two copies would then need to exclude each other too. This could lift the limit on size. |
 
+**Check.** A tester (a language model) found that the argument holds for an absent member and a killed original, and that the limit of 32 members has none: the claim in the last row is an untried fix.
+
 **Test.** `tests/protocol/test_moved_directories.py`. The case of an absent member is expected to fail.
 
 **Cost.** Until the move is decided, the copy opens up to 31 connections at those times, and drops one a round. An original that runs on with only peers that no member knows, or a partition in the very round of the takeover, can now fork the account, as a snapshot can. The first is no different from a move for the copy.

@@ -18,4 +18,6 @@ An owner that restarts and leaves before a witness has confirmed it cannot tell 
 
 [Growth](../growth.md) has the rate. The CPU and the reports no longer limit the number of such accounts ([H365](H365-large-manifests-stop-peers.md)), and a new generation removes them.
 
+**Check.** A tester (a language model) found that the argument holds: a sleeper could supply `B` in place of `Fi` only by keeping all its blocks, since the set may be at any earlier height.
+
 **Test.** `test_destroyed_owners_leave_no_accounts` in `tests/protocol/test_long_history.py` is expected to fail.

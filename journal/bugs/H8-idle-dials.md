@@ -17,6 +17,8 @@ Let `n` phones each send their join and vanish before any answer, so that the sw
 and more for random ids. An uninstalled phone looks the same as such a sleeper. An audit also needs the weight of each, to move it from departed to live on a return.
 Only the constant could shrink. [Growth](../growth.md) has the size after a year.
 
+**Check.** A tester (a language model) found that the bound holds, also for phones that got an answer, since a backup from before that answer can return.
+
 **Test.** `tests/protocol/test_passive_outboxes.py`. `test_uninstalls.py` has an expected failure for the join records.
 
 **Cost.** A receiver that returns after the departure timeout, and shares no neighbor with the sender, is found later.

@@ -52,3 +52,5 @@ The same holds for a retried join, whose model is masked too.
 
 Some runs could be rescued. If the author of `x` survives and had kept it, it could upload `-x`, and if there is no `z`, the difference of the two sums is `y`. Either shows `y` to every peer if it is the only such entry,
 and in a large swarm nearly every block has a `z` and an absent `x`. Neither was built.
+
+**Check.** A tester (a language model) found that the argument holds for a retried update or join if all three disks are destroyed; it does not cover the runs in which the author of `x` survives, whose rescue is untried.

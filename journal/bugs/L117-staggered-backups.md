@@ -17,3 +17,5 @@ Stop or suspend the peers, or their updates, before backing up a whole swarm.
 
 **With labelled shares.** [Fork rescue](../fork-rescue.md) does not help. The missing stripes were only on the author's overwritten disk and in blocks of overwritten disks, so two updates that differ only there leave the same backups.
 Removing the surviving stripes would need their mass, which is in one sum with other updates.
+
+**Check.** A tester (a language model) found no gap: the missing stripes are on no disk, and the others are in sums that cannot be split.

@@ -50,3 +50,5 @@ So it does the same after a restore, while the original has done it on the other
 
 Only the restored disk has either, and it can be destroyed or asleep at the heal. Keeping `F` on other disks needs one stripe for each restart of an owner, for as long as a partition can last, since nobody knows which restart was a restore.
 Keeping `x` on its author's disk after it is final would repair that form only once the author runs, and would keep a stripe of private data for each of its runs, again without limit.
+
+**Check.** A tester (a language model) found that this holds for the first four forms on a bounded disk, whereas the resubmitted update rests on cost alone: a copy could keep its later updates apart until it is connected, and compare their ids with replicated ones.

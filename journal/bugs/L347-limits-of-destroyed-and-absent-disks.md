@@ -21,4 +21,6 @@
 
 That only moves the limit, and it breaks Convergence: with 36 and 32 bits, 200 peers with 5M parameters took 82 rounds, where 60 are promised and [45 were measured](../../docs/pairs.md#cost). It was not kept.
 
+**Check.** A tester (a language model) found no gap in the arguments for the destroyed disk, the retry, the retried join and the pending generation.
+
 **Test.** `tests/protocol/test_open_limits.py`, whose tests are expected to fail. `tests/protocol/test_tentative_joins.py` and `tests/protocol/test_stopped_owner.py` check the states after a retry has dropped out.

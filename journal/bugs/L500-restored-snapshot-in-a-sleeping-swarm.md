@@ -27,6 +27,8 @@ Without the rule for overdue peers, short runs fill every disk and leave updates
 **Still open.** These are the limits of [L3](L3-copied-disks.md), which sleep can now reach as a partition does. The entry counts twice if the two sets of peers meet only after its doubt has ended.
 The other peers' updates are lost if the restored disk is destroyed, or resumes accounts again, before they meet.
 
+**Check.** A tester (a language model) found no gap: a set that sleeps sends the same messages as one behind a partition, so the argument of L3 applies.
+
 **Test.** `test_a_restored_owner_that_leaves_while_others_sleep_loses_none_of_their_updates`, `test_a_successor_inherits_no_fork_point_with_an_update_of_the_leaver` and
 `test_the_pending_update_of_a_restored_phone_counts_once_in_a_sleeping_swarm` in `tests/protocol/test_forks.py`. The last is expected to fail after a long sleep.
 

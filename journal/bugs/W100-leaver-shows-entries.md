@@ -22,6 +22,8 @@ The leaver cannot tell which, or whether that owner will return.
 
 Secret shares on two neighbors would postpone the exposure until the sum is void. But then both must still exist and meet, which turns a loss that needs one particular disk into one that needs either of two.
 
+**Check.** A tester (a language model) found that the conflict holds for a complete fix, but leaves a narrower one, not built: two secret shares, each on two disks, that are uploaded under masks only once the sum is void, would expose no more than any update under the default policy.
+
 **Test.** `test_with_hold_a_leaver_waits_until_its_retried_update_is_final` and `test_a_leaver_waits_for_finality_if_the_absent_owner_is_back` in `tests/protocol/test_stopped_owner.py`, which also has the remaining case as an expected failure.
 The fault search no longer exempts leavers from its check of `hold`. On real processes under `hold`, `leave` timed out while the owner was down, and returned after its restart with no exposure.
 

@@ -20,3 +20,5 @@ Exact blocks cost 46% more bytes and still fail, since the authors' remainders w
 
 **No rule with rounding removes it.** Two updates that round to the same values leave the same surviving disks. A later update can shrink the tensor until their difference exceeds the tolerance, and no peer knows that beforehand.
 Only unrounded uploads and blocks would, at 32 bits a value or more, against the aim of the fewest bytes. A lower `agreement_tolerance` buys any margin that an application needs.
+
+**Check.** A tester (a language model) found no gap: any rounding has a shrink that exceeds the tolerance once the disks with the remainders are destroyed.

@@ -20,9 +20,11 @@ The leaver draws such a pair, and two neighbors add one share each to their own 
 **A lost confirmation** made a share count twice, after a kill or a timeout of the leaver. Both ends now save it (`engine/share_sender.py`): the leaver keeps the share with its receiver until it has an answer, also across
 restarts and after a cancelled `leave`, and the receiver remembers the ids of its last 256 shares.
 
-**Still open, and no fix is possible.** The receiver saves the share, and stops before any confirmation arrives. The leaver gets the same messages if it had stopped before saving, and `leave` cannot wait for one particular peer.
+**Still open.** The receiver saves the share, and stops before any confirmation arrives. The leaver gets the same messages if it had stopped before saving, and `leave` cannot wait for one particular peer.
 So it gives the share to another, and it counts twice if the first receiver returns. The other guess would lose it in the more common run. The error is at most the remainder of one absent author, and matters only if the tensor then shrinks.
 What is below 2^-9 of the step stays on the leaver's disk.
+
+**Check.** A tester (a language model) found a gap: the leaver cannot know the outcome, but it alone decides, so it could list abandoned share ids in its departure, and a receiver could keep each share apart until that departure arrives.
 
 **Test.** `tests/engine/test_remainder_handover.py`, in which an update is 100 times the model. `tests/protocol/test_privacy.py` checks that no receiver attributes planted words.
 `tests/protocol/test_open_limits.py` loses confirmations, and has the open case. On real processes, a leaver that was killed before the confirmations left an error of 2.5e-2 after a 250-fold shrink, and now 1.2e-4.

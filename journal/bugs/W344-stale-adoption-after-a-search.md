@@ -18,6 +18,8 @@ When the member did meet another, it vouched for its old estimate until its down
 | A sleeper learns from a dedicated seed that every member that it knew is revoked, and is current until it reaches a newer one. | It is the last member. |
 | All seeds get empty disks while the phones sleep, and serve the initial model as current. | The first day of the swarm. Replace one seed at a time, or use dedicated seeds, which serve no estimate. |
 
+**Check.** A tester (a language model) found no gap in the four pairs of runs: only a statement of the operator could tell replaced seeds from the first day.
+
 **Test.** `test_new_peers_adopt_nothing_from_a_stale_seed_before_it_has_caught_up` in `tests/protocol/test_recency.py`. `tests/protocol/test_open_limits.py` has the first and the last open case.
 
 **Cost.** If all other members of a swarm with plain updates, or without training, vanish without `suspend`, no new peer can adopt from K rounds until an hour later. A peer that joins without `adopt` ends that.

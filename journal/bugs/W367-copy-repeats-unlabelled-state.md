@@ -16,5 +16,7 @@
 counted twice, unless the batch had only one update. The log now has the size of its last batch, and the copy gives up that many labels. Those updates were never acknowledged.
 See `test_a_copy_with_several_updates_that_its_original_has_lost_repeats_no_earlier_update` in `tests/protocol/test_label_jumps.py`.
 
-**No fix is possible for a snapshot of a process's memory that is resumed twice.** Each copy has the same state, incarnation and files as a process that was only paused. While it is offline it also gets the same inputs, so it must return a receipt with the next label, and
+**A snapshot of a process's memory that is resumed twice stays open.** Each copy has the same state, incarnation and files as a process that was only paused. While it is offline it also gets the same inputs, so it must return a receipt with the next label, and
 both use that label for different updates. Later, the one that finds its label published sees the same manifest as if its own upload had counted. Any pending update at the time of the snapshot is the form of [L3](L3-copied-disks.md) that is final on both sides.
+
+**Check.** A tester (a language model) found a gap for updates after the snapshot: their values differ, so a digest of each author's updates in the manifest, at 8 bytes an author, would show the second copy that its update is missing; that is not built.

@@ -14,6 +14,8 @@
 That peer must drop its accounts and send its updates again, or it [dilutes the swarm](W325-join-without-seeds.md) in plain use. It has only their sum, so once the copy's first update is final elsewhere, it can only repeat that one or lose the others.
 This is the form of [L3](L3-copied-disks.md) in which a snapshot publishes the first updates of a longer entry.
 
+**Check.** A tester (a language model) found that the argument holds on a bounded disk; keeping a lone peer's first few updates apart would only narrow it.
+
 **Test.** `test_the_updates_of_a_peer_without_seeds_count_once_if_an_earlier_backup_has_joined_first` in `tests/engine/test_generation_joins.py`.
 
 **Cost.** One field in each report, and one search of each stripe's manifest for a first report or a probe.
