@@ -24,6 +24,15 @@ In all four, about 80 waits of 15 rounds timed out, so pairs in a line is close 
 The two seeds in pairs were traced later, on dbf65264. In 5500106, 12 peers reach each other only through one relay, which sent 1.5 GB at 50 MB/s in a run of 38.5 s. It passes with a deadline of 400 rounds, so it is
 [H1](H1-slow-convergence.md). 5500091 passes, but heals in 40 rounds. Its peers are behind NAT and have one public seed.
 
+**A second pass of that load script,** with new seeds on a machine with a load of 55 to 100, again passed all 14 cases in the default mixing, and 9 in pairs. Each case ran once.
+
+| Case in pairs | Finding | Trace |
+|---|---|---|
+| In a line, across one bridge | Not settled at the deadline | As above |
+| Network faults | Waits returned their update at 0.996. | Four joins counted in part, and every update had that factor against the first join: their weight stays in the divisor ([L347](L347-limits-of-destroyed-and-absent-disks.md)). All were 1 at the end. |
+| Absences | Six updates were read as 1.0026. | Probably the checker: with an adoption at 0.97 in place of 1, no coefficient exceeds 1.0003. All were 1 at the end. |
+| 20 peers | Waits returned their update at 0.973. | Not traced. Eleven updates had that factor while a join counted in part. All were 1 at the end. |
+
 **Test.** `test_copies_that_offer_the_same_held_update_do_not_count_towards_its_batch` in `tests/protocol/test_copied_disks.py`.
 
 **Cost.** None.

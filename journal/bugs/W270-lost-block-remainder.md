@@ -8,6 +8,8 @@ the error exceeds 1e-3 until one returns or a new generation starts. Absent auth
 
 **Leavers** now [pass their remainders on](W342-remainder-of-a-leaver.md).
 
+The fault search met the authors' case in seed 8420086. Three disks were lost, the model shrank 11-fold, and the error of 1.6e-3 had the norm of two of their remainders.
+
 **Attempts.** 24 simulated peers saved one update each, some disks were destroyed, among them those with the block's remainder, and one update then shrank the tensor. Each figure is one run.
 
 | Blocks | Bits a value | Error after a 10-fold shrink, 2 disks lost | The same, 12 disks lost | After a 100-fold shrink, 2 disks lost |

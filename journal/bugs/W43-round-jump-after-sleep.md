@@ -22,3 +22,4 @@ Going back is unsafe for peers that have mixed: their saved doubts and forwarded
 ignore its owners until it had caught up with its own past. No new attempt was made. The jump moves no mass.
 
 **Check.** A tester (a language model) found a third option, not built: the side that is ahead could slow its counter until the other has caught up, which neither jumps nor goes back, but leaves two counters for about as many rounds as the jump.
+That would break the promise that `swarm_round_index` is equal on all connected peers.
