@@ -61,3 +61,5 @@ What counts is the number of authors whose updates a connected set of running pe
 
 The last case breaks no promise: Convergence omits updates that exist only on stopped disks, and without those there are four. Its fix would be a second upload protocol. Phones vanish without warning, so each would leave its shares at once,
 uncompressed, since no projection is known yet. [Wake slots](../wake-slots.md) instead make phones run at the same time.
+
+A tester (a language model) checked the corrected argument, and found no gap, but a running seed makes the last case the usual one.

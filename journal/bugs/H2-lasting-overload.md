@@ -58,4 +58,6 @@ In another swarm, a phone's NAT forgets all its mappings as it saves an update. 
 
 Both passed 40 seeds of the fault search. The pool alone saves a quarter of the handshakes, since peers dial the silent one again before it resumes. Without those dials, a phone whose path has died stays cut off for as long as the pool waits.
 
-No rule has both. A paused peer and a dead path to a running one send the same: nothing. Only a new connection tells them apart, and that is the handshake, which costs about 4 ms of CPU.
+No rule on messages alone has both. A paused peer and a dead path to a running one send the same: nothing. Only a new connection tells them apart, and that is the handshake, which costs about 4 ms of CPU.
+
+A tester (a language model) checked this argument, and found a gap on direct connections: the kernel of a paused process still acknowledges data (`SIOCOUTQ` was 0 of 100 bytes, and 100 on a dead path), so keeping only those silent connections is an untried fix.

@@ -30,3 +30,5 @@ So [Privacy makes it wait](H19-step-wait-takes-13-rounds.md#why-the-rest-has-no-
 
 Such a step stays saved through restarts, and does not become stale, since that takes K blocks. `is_waiting_for_batch` is true, a wait names the batch in its timeout, and the next night's first block has it
 (`test_a_step_that_no_other_hides_stays_saved_until_training_resumes`).
+
+A tester (a language model) checked this argument, and found no gap.

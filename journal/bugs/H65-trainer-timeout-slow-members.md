@@ -47,3 +47,5 @@ The bound holds for the rate `r` at which slow trainers save steps. A trainer co
 In the last case, the pace is bought with what the eighth step is for. Its part of the sum shrinks with its local steps: at a tenth of them, it has a hundredth of the energy of each other step if successive gradients agree, and a tenth if they are independent.
 The sum is then that of the seven to within 4% or 12% of its norm, and in the limit it is [a step of zeros](P620-steps-of-zeros-fill-batches.md). So Privacy and the pace still exclude each other, by degrees.
 An operator who accepts that can lower `steps_per_update` on slow phones, or `min_aggregation_count`.
+
+A tester (a language model) checked the corrected argument, also against splitting a slow step over several blocks, and found no gap.

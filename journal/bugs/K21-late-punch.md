@@ -41,3 +41,5 @@ A phone without a connection reaches another phone only if that one sends to its
 
 A phone cannot tell the last case from the second, so every fleet needs a public host in any case, and with one, all four cases connect. The fix would help only while all public hosts are down. For that, each phone would keep sending SYNs to
 every neighbor that has ended its job, and keep its punch port open without a token that an introducer has issued.
+
+A tester (a language model) checked the corrected argument, and found one more untried case: if only one end is behind a symmetric NAT and its IP address is unchanged, the other can guess its port, with far more attempts than a peer may make now.

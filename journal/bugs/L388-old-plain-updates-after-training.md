@@ -30,4 +30,6 @@ also some from before the first upgrade, which the first upgraded directories he
 The migration had doubted only the updates that 0.4 had not published, and in pairs only the last. But a published plain update, or any update in pairs, is spread unevenly over the directories, and one directory's model replaces them all.
 It now doubts all of those. The doubt applies if the swarm has trained when the directory upgrades, or as soon as an old model is installed. So a receipt can stop being final during a rollout.
 
+A tester (a language model) checked the argument for an old side with both kinds, and found no gap.
+
 **Test.** `test_an_older_directory_has_no_final_receipt_once_the_new_side_has_trained` and `test_a_plain_update_is_not_final_once_an_old_model_has_replaced_its_mass`. `test_plain_updates_of_the_old_side_count_whole_after_the_new_side_has_trained` is expected to fail.

@@ -32,3 +32,5 @@ A leaver's last round has [all rows](H520-sparse-leave-exceeds-reserve.md) for a
   An original could learn of the copy's step, but not of one in the same batch, where a mask hides the rows. The copy cannot wait for that, since a deleted original looks like one that has yet to start.
 - A whole branch that adds a lent step together with a later one, or whose merged branches disagree on the author's last block. The branch then does not show which upload's rows it has. As in [L522](L522-upgrade-loses-unsent-rows.md),
   a block with the row and a block without it, followed by another phone's equal change, give the same values. Only the projections of all blocks would tell them apart, and a whole branch is what a peer gets once those are gone. No attempt was built.
+
+A tester (a language model) checked these arguments, and found untried fixes for the last two: a label in the manifest for each version of the remainder, which no mask hides, and a digest in the branch for each of an author's unconfirmed blocks.

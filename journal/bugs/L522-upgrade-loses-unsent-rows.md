@@ -23,4 +23,6 @@ The branch's digest shows whether a guess is right. The author then keeps exactl
 Rows that later blocks have changed are then dropped. Without the digest, take one execution in which the owner chose a row for the author's block, and one in which it did not, and another phone's later step added the same amount.
 The author's disk and the branch's values are the same in both, and format 3 saved nothing else of that block. Keeping the row would count it twice in the first.
 
+A tester (a language model) checked this argument, and found no gap.
+
 **Test.** `test_an_author_without_the_projection_of_its_upload_keeps_the_rows_that_a_branch_has_not_changed` in `tests/engine/test_step_remainder.py` replaces one whose model had no compressible row. Its case with three later steps is expected to fail, and `test_a_migrated_author_recomputes_the_rows_of_its_upload` passes with them. The runs on real processes were not repeated.

@@ -16,3 +16,5 @@ of a moving average after the last `step()`. A loop that clips its update in pla
 one must be submitted. Raising an error would refuse it too.
 
 **The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart of each of the four, and passes.
+
+A tester (a language model) checked that each pair has the same calls and values, and found no gap.

@@ -29,3 +29,5 @@ not a file that a clean stop writes. A retry after a crash therefore counts only
 **Why the rest has no fix.** The library's own callers cannot count twice: a `Client` supplies the id, a trainer never retries, and `Peer.record_metric` has no response to lose. That leaves a program that posts to `/v1/metrics`
 without an id, or retries through another `Client` object. In one execution the response to its request is lost and it repeats the request. In another it gets the response and records an equal value, such as a second count of 1.
 The peer reads the same bytes and writes the same response in both, and the two need different sums. Requiring an id would refuse every caller of the earlier releases.
+
+A tester (a language model) checked this argument, and found no gap.

@@ -20,3 +20,5 @@ No fix is possible for them. In both, the trainer sees only `load_state_dict(val
 to the same `values` makes the same calls, and is promised to be submitted.
 
 **The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart, and passes.
+
+A tester (a language model) checked that both loops have the same calls and values, and found no gap.

@@ -44,3 +44,5 @@ A schedule-free `train()` after a swap in evaluation mode moved the iterate; it 
 give the trainer the same values in the same calls. The second must be submitted, so no rule can withhold the first.
 
 **The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart, and passes.
+
+A tester (a language model) checked that both loops have the same calls and values, and found no gap.

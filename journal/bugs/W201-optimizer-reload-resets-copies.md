@@ -29,3 +29,5 @@ The pair has the same calls only while exported state does not name its weights,
 - `torch.distributed.checkpoint.load` takes the exported state as its template, and so refused every earlier checkpoint with "Missing key". Only an entry in the state of a parameter survives `load_state_dict`, so the weights have no other place.
 
 It was not kept. The lead that is dropped was never saved as an update.
+
+A tester (a language model) checked this: it holds for state from a run without a trainer, and otherwise an untried fix avoids both failures, by keeping the exported weights on the peer's disk under the digest of the copies, for one use.

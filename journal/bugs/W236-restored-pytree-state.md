@@ -23,3 +23,5 @@ of steps zero (`test_an_origin_restarts_from_other_weights`). That costs their m
 **The correct loop.** An origin whose offset the optimizer's own steps have made has the same values, and must keep it. Only the sum of those steps differs, and reading it would need each optimizer's private names. `tests/training/test_ambiguous_loops.py` has it, and passes.
 Its optimizer has no such sum. So the pair shows that no general rule exists, and not that a rule for COCOB or TRAC is impossible. Exporting the weights with the state would serve every optimizer, and
 [failed for W201](W201-optimizer-reload-resets-copies.md), since it breaks the loading of earlier checkpoints.
+
+A tester (a language model) checked this, and agrees that only a general rule is impossible, so rules for the keys of COCOB and TRAC are left to try.

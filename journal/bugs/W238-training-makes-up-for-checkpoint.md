@@ -16,3 +16,5 @@
 lose honest training after every harmless replacement. `test_the_first_step_does_not_make_up_for_a_restored_checkpoint` is an expected failure.
 
 **The correct loop.** A loop that takes its gradient at perturbed weights, as sharpness-aware minimization does, makes the same calls with the same values, and its step must count. `tests/training/test_ambiguous_loops.py` has it, and passes.
+
+A tester (a language model) checked that both loops have the same calls and values, and found no gap.

@@ -21,3 +21,5 @@ No fix is possible there. The trainer sees one step in which a flag and a tensor
 sets the flag of a recurrent state. Dropping that step would lose all training of a loop with one `step()` a run.
 
 **The correct loop.** `tests/training/test_ambiguous_loops.py` has the correct counterpart, and passes.
+
+A tester (a language model) checked that both loops have the same calls and values, and found no gap.

@@ -67,5 +67,7 @@ In the simulator, six phones took turns in 24 jobs of two steps. The table has t
 A lone job's rows still overshoot, probably because its two steps make the same correction. In the second row the phones suspended one after another, and all 24 suspends timed out for lack of a full batch, where none had before.
 In a large fleet a job ends in every round, so every block would have all rows. The change was not kept.
 
+A tester (a language model) checked the argument of the three properties: it holds if a row must count at its receipt's scale, and dividing a late row by its load since its base, so that repeated corrections count as their mean, is untried.
+
 **Tests.** `test_rare_rows_that_all_trainers_start_to_push_do_not_overshoot`, `test_rows_that_all_trainers_start_to_change_are_in_every_later_block`,
 `test_the_remainder_of_a_trainer_that_has_stopped_is_dropped`.

@@ -9,4 +9,6 @@ Refusing to be current until every directory has upgraded would stop the swarm f
 
 A trained swarm's model is not affected, and neither is a rollout from 0.5, whose directories each have the whole state.
 
+A tester (a language model) checked this argument: it holds for a directory that never runs again, but a bridge that speaks the old protocol could reach the old peers that still run, and was not attempted.
+
 **Test.** `test_a_current_estimate_has_the_mass_of_the_directories_that_have_not_upgraded` is expected to fail.
