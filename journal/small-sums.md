@@ -26,3 +26,5 @@ Every member can read its estimate before and after a block. The difference is t
 | Modified peers (P4) | Eight of them that upload zeros beside one honest author send it the same messages as eight honest ones, since masks hide their values. The block is then its update. A forged sum likewise looks like one of other updates. | None can exist, since the honest peer's two executions are equal. |
 
 The counters of a lone peer and of a masked batch of few joins were missing. A join that adopts an estimate counts as a model, although it is public.
+
+**Check.** A tester (a language model) found by reasoning that the arguments hold for the only update, the only joined model, a peer without contacts and modified peers.

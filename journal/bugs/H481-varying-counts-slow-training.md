@@ -64,3 +64,5 @@ The second variant also drops half of all weight. The last column was not built.
 | A divisor was 1e40, probably because an offer's excess over its announcement was more than the weight of a block that lacked that step. | The excess is a ratio of the offers alone. |
 
 **Tests.** `tests/training/test_varying_counts.py`, `tests/protocol/test_overlapping_steps.py`, and the mutant `COHORT_HAS_OLDEST_BASE`.
+
+**Check.** A tester (a language model) found by reasoning that the argument holds for the reserve and for late steps that fill no batch, and that a full batch of them needs no block of its own, since a block could list a divisor for each of its collections (untried).

@@ -26,3 +26,5 @@ With 5% absent, partial sums name 56 words where the blocks name none, and a nig
 Making them alike needs noise that stays in the model, which is differential privacy, or blocks that wait for every phone, which Progress forbids. No counter can single out such a round, since a peer does not know which rows are rare.
 
 **Test.** `test_blocks_that_are_compared_over_rounds_name_no_typist` in `tests/protocol/test_subtraction.py`, which is expected to fail.
+
+**Check.** A tester (a language model) found by reasoning that the argument holds for an owner, which knows who has offered, but that exactly-once publication needs only unique labels, so unlinkable ones could hide who was absent from the peers that see only blocks, at the cost of manifests without ranges (untried).

@@ -13,3 +13,5 @@ Holding them for good would keep every small swarm with budgets from training. `
 **Test.** `test_first_steps_with_a_budget_wait_if_the_members_can_fill_a_batch` and `test_first_steps_with_a_budget_wait_while_phones_keep_joining` in `tests/protocol/test_exposure.py`.
 
 **Cost.** Phones with a budget publish nothing while fewer than 8 of 8 or more members train ([H19](H19-step-wait-takes-13-rounds.md)). Below 8 members, each join delays their steps for 10 rounds.
+
+**Check.** A tester (a language model) found by reasoning that the argument holds for a swarm that stays below 8 members.

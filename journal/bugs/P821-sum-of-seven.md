@@ -15,3 +15,5 @@ Two rules can still keep a known author out of a block of 8, which is counted in
 **Test.** `test_an_aggregator_does_not_count_its_own_step_while_enough_others_train` in `tests/protocol/test_exposure.py`; the tests of eight updates and of a batch whose members stop in `tests/protocol/test_subtraction.py`.
 
 **Cost.** Nine trainers move at the pace of the slowest, by up to 3 rounds a block, as eight did. A batch of 10 tolerates one failed member instead of two.
+
+**Check.** A tester (a language model) found by reasoning that the argument holds if just 8 authors have updates.

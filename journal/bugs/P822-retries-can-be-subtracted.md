@@ -25,3 +25,5 @@ It slowed every burst by 30%, and exposed no fewer updates: most are of paused a
 **Test.** `test_the_retries_after_a_lost_collection_enter_other_batches` and `test_an_owner_cannot_subtract_the_retry_of_a_lost_sum` in `tests/protocol/test_subtraction.py`.
 
 **Cost.** A retry needs a new connection to its aggregator. Under steady load, a lost plain update is published a block later.
+
+**Check.** A tester (a language model) found by reasoning that the authors indeed cannot tell the two executions apart, but that the first case has an untried fix: if the owner adds a secret mask to its upload and removes it from the total, a holder's lost sum reveals nothing.

@@ -90,3 +90,5 @@ Three origins can outrank each other in a cycle, which then ends only by chance 
 - A model from an upgrade has no known origin, and is averaged with any other. Release 0.4 has not recorded it, so the same directory arises from training on either of two initial models.
 
 **Test.** `tests/protocol/test_origins.py`, and `test_new_phones_do_not_train_their_own_model_into_that_of_a_sleeping_swarm`.
+
+**Check.** A tester (a language model) found by reasoning that the arguments hold for equal initial models, for a model from 0.4, and for the losing steps once two origins exist, which leaves the untried digest that would prevent a second origin.

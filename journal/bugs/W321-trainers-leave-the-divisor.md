@@ -40,3 +40,5 @@ More copies of an announcement make the first execution need more faults, but on
 Such a step is saved, so its weight cannot change, and it cannot go into a block of its own without a batch. So either its base exceeds the mean by that step's excess, or all others fall short of it by its ratio.
 
 **Test.** `tests/protocol/test_announcements.py`, where a stop before the next heartbeat is expected to fail, and `tests/model/test_step_model.py`.
+
+**Check.** A tester (a language model) found by reasoning that the argument holds if a lone trainer's step must count whole, and that the allowance of 0.1% rests only on the rule that a saved step never changes, since an author that has the first block before its upload could scale that upload down, as [L305](L305-limit-between-stripes.md) does.

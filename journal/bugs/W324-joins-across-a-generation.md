@@ -31,3 +31,5 @@ so that case needs an account that has already carried the weight. See `test_a_c
 **Still open.** The original gets the generation from a file, or only from peers that lack the copy's join, and an account has carried that weight. That is the failing case of the test.
 The original's disk and all that it hears are then the same as if it had never been copied. Without a copy it must bring its weight, or its updates have no share of the divisor; and it cannot wait, since any connected set keeps averaging.
 With a copy, that entry is the second count. The accounts have the carried weight only as one number, so no later owner can tell that it includes this join.
+
+**Check.** A tester (a language model) found by reasoning that the original indeed cannot know, but that later owners cannot either is a limit of the format: if the carried weight listed its joins, an owner could subtract the second count, which has no mass (untried).

@@ -22,3 +22,5 @@ The fix above chooses the first answer where it can take the join back unseen. W
 `test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_the_trained_swarm_too` has the first attempt's failure.
 
 **Cost.** Such a peer reconnects once.
+
+**Check.** A tester (a language model) found by reasoning that the argument holds once the peer has met another, but not for one that has saved updates in several runs alone, whose join it could still take back unseen if it kept one entry for each run (untried).

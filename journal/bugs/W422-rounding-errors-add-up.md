@@ -54,3 +54,5 @@ So at the moment a step is final, its batch must already have it to about 1e-3: 
 before the bits of a masked sum. That is `compress_steps=False`. Carrying the authors' errors would stop the growth only for phones that stay. It was built, as above, and is not in the product.
 
 **Test.** `test_the_estimate_is_the_sum_of_all_steps_once_training_stops`, in `tests/engine/test_step_rounding.py`, is an expected failure. `test_the_errors_of_an_owners_blocks_do_not_add_up` shows the owner's part.
+
+**Check.** A tester (a language model) found by reasoning that the conflict holds for a fixed number of bits and unlimited rounds, but that 10 bits apply to steps as large as the model and to few trainers, and that a planned transfer could still pass the owner's error on (untried).

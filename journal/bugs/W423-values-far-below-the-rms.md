@@ -26,3 +26,5 @@ The fixes are in `progress/small_values.py`. They read the model, so they need n
 **Rejected.** A block could keep the zeros that no member has changed, with one bit in each offer. But the grid of a large model's values makes zeros by chance, which every step changes.
 
 **Test.** `tests/engine/test_step_rounding.py`. A padding row's case there, and `test_small_tensor_stays_exact`, are expected to fail.
+
+**Check.** A tester (a language model) found by reasoning that the argument holds for values under 1e-11 of the RMS, but not for whole rows: they need not be told from rare ones, since a masked count of the steps that changed each row, as with `step_rows=sparse`, would let a compressed block keep every row with the count 0 (untried).

@@ -28,3 +28,5 @@ No rule can make them whole or absent. They cannot be removed from those stripes
 The peer cannot refuse to train either, since it cannot tell this from a swarm that has trained only those stripes, where it must go on.
 
 **Test.** `tests/protocol/test_origins.py`. The open case is expected to fail.
+
+**Check.** A tester (a language model) found by reasoning that the argument has a gap: the source's report shows which stripes have trained, so a peer can tell an interrupted download from a swarm that has trained only some, and could install its first branches all at once, as it does after a verdict (untried).
