@@ -220,3 +220,9 @@ def test_invalid_compressed_header_is_refused_in_little_memory(damage):
     header = {"truncated": stream[:-1], "extended": stream + b"x", "oversized": stream, "corrupt": b"xx"}[damage]
     with limit_memory(8 * 2**20), pytest.raises(DecodeError):
         MESSAGE_SERIALIZER.decode(build_frame(header))
+
+
+def test_equal_single_bytes_have_one_encoding_whether_or_not_they_are_one_object():
+    separate = tuple(bytes(memoryview(b"x")) for _ in range(2))
+    assert separate[0] is not separate[1]
+    assert encode_value(tuple[bytes, ...], separate) == encode_value(tuple[bytes, ...], separate[:1] * 2)

@@ -37,8 +37,8 @@ from pushsum.base.arrays import Buffer
 from pushsum.base.columns import MIN_PACKED_ROW_COUNT, pack_columns, unpack_columns
 
 T = TypeVar("T")
-# id(buffer) -> (index, buffer). A buffer that a value names several times is written once.
-_Buffers = dict[int, tuple[int, Buffer]]
+# id(buffer), or a short one itself -> (index, buffer). A buffer that a value names several times is written once.
+_Buffers = dict[int | bytes, tuple[int, Buffer]]
 _Encoder = Callable[[Any, _Buffers], Any]
 _Decoder = Callable[[Any, list[memoryview]], Any]
 _HEADER_LENGTH = struct.Struct("<I")
@@ -317,9 +317,9 @@ def _decode_float(tree: Any, _: list[memoryview]) -> Any:
 def _add_buffer(value: Buffer, buffers: _Buffers) -> int:
     if memoryview(value).nbytes != len(value):
         raise TypeError(f"expected a flat buffer of bytes, got shape {memoryview(value).shape}")
-    # Empty bytes are not always one object, and equal values should have equal encodings.
-    value = b"" if type(value) is bytes and not value else value
-    return buffers.setdefault(id(value), (len(buffers), value))[0]
+    # Equal bytes of length 0 or 1 are one object only at times, and equal values should have equal encodings.
+    key = value if type(value) is bytes and len(value) < 2 else id(value)
+    return buffers.setdefault(key, (len(buffers), value))[0]
 
 
 def _encode_table(row_size_bytes: int, value: bytes, buffers: _Buffers) -> Any:
