@@ -34,7 +34,7 @@ _PERIOD_ROUNDS, _MAX_PERIOD_COUNT = 2, 4
 class Recency:
     # The leading bits of `Training.distance` as a float32, or 0 if it is unknown.
     distance_rank: int
-    # The swarm round of the model's last mix.
+    # The last swarm round in which the model may have mixed.
     mixed_round: int
 
     @classmethod
@@ -43,6 +43,9 @@ class Recency:
         clock, mixed_round = training.clock, training.clock.mixed_round
         if mixed_round is None and clock.mixed_at is not None:
             mixed_round = (clock.swarm_time - clock.local_time + clock.mixed_at) / (clock.period_s or period_s)
+        if mixed_round is not None:
+            # The model may have a block of the next round, which neither the distance nor the last mix shows yet.
+            mixed_round += clock.swarm_time / (clock.period_s or period_s) >= math.floor(mixed_round) + 1
         distance_bits = int(np.float32(min(training.distance, 1e38)).view(np.uint32))
         return cls(distance_bits >> (31 - _DISTANCE_BITS), int(np.clip(mixed_round or 0, 1, 2**_ROUND_BITS - 1)))
 
@@ -69,7 +72,7 @@ class OldSide:
     step_ages: Sequence[float] = ()
     # That of this directory's steps, or else the mean of the upgraded trainers.
     step_weight: float = 1.0
-    # `Training.step_rate` of the old trainers that have upgraded.
+    # `Training.step_rate` of the old trainers that have upgraded, from other generations if this one has none.
     step_rates: Sequence[float] = ()
     # How many trainers the old side may still have.
     peer_count: int = 1
@@ -109,6 +112,7 @@ def describe_old_side(
     )
     own_id, number = state.directory.source_id, replica.generation_number
     notices = [each for key, each in state.weights.items() if key != own_id and each.generation_number == number]
+    rates = [rate for rate in (training.step_rate, *(each.step_rate for each in notices)) if rate]
     return OldSide(
         training,
         Recency.from_training(training, period_s),
@@ -116,7 +120,7 @@ def describe_old_side(
         own_weight
         or to_float(totals.step_weight_units) / max(1, totals.trainer_count)
         or to_float(replica.weight_units),
-        [rate for rate in (training.step_rate, *(each.step_rate for each in notices)) if rate],
+        rates or [each.step_rate for each in state.weights.values() if each.step_rate],
         max(1, bool(own_weight) + sum(each not in replica.joins for each in training.peer_ids)),
         max((each.averaged_distance for each in notices), default=0.0),
     )
