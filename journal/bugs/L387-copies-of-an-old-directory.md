@@ -14,7 +14,8 @@ If it learns of the other copy only later, as when its first neighbor is new, it
 
 The weight was then off by the difference of the two holdings. An announcement now has the directory's last local time and sequence number, so the original sees that the first copy was its backup. It adds the difference at its own estimate,
 and takes a negative one back like provisional weight. In 10 simulated rollouts the weight was off in 8 before, by up to 2.2 of 13, and in none after. The estimate's error fell in 7, was equal in 2, and rose from 0.124 to 0.130 in one.
-It is still up to 0.37, among 5 to 8 peers whose updates are as large as the model. This was not run on real processes.
+It is still up to 0.37, among 5 to 8 peers whose updates are as large as the model.
+On real processes, the first version left a weight of 4 instead of 3, because the backup was deleted before it could take back its provisional weight. The original now adds that entry too, under the same id.
 
 **The mass has no fix.** The right correction is the original's mass minus the backup's. Let the backup's disk be deleted once its entry is final, as it is after a restore. In a second execution, the phone joined with `x` more mass, and a partner with `2x` less. After the backup,
 the phone passed that `x` to the partner, which upgraded and was uninstalled. The original and the swarm's sum are the same in both, since the backup has added `x` more and the partner `x` less. But the right averages differ by `x` over the weight.

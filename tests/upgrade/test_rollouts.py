@@ -218,6 +218,22 @@ def test_the_weight_is_exact_if_a_backup_upgrades_before_its_original(seed):
     assert rollout.swarm.devices[name].state.replica.get_weight_units(0) == expected_units
 
 
+def test_an_original_takes_back_the_provisional_weight_of_its_deleted_backup():
+    rollout = Rollout(DIRECTORY / "1d0bd08-17.txz")
+    swarm, key = rollout.swarm, next(each for each in rollout.disks if each.endswith("backup"))
+    backup, schema = rollout.disks.pop(key), rollout.read_schema()
+    swarm.add_new_peer("host0", np.ones(schema.size), schema)
+    device = swarm.start_peer("host1", backup)
+    swarm.run_rounds(15)
+    assert any(each.is_repayment for each in device.state.upgrade.shares.values())
+    device.stop()
+    original = rollout.disks.pop(name := key.removesuffix("backup"))
+    upgrade_peers(rollout, rollout.disks)
+    swarm.start_peer(name, original)
+    swarm.run_rounds(20)
+    assert swarm.devices["host0"].state.replica.get_weight_units(0) == to_units(sum(rollout.weights.values()) + 1)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L387: no disk has the mass that the backup has added")
 def test_the_average_is_exact_if_a_backup_upgrades_before_its_original():
     rollout, name = upgrade_backup_first(1085)

@@ -276,7 +276,7 @@ class DirectorySuperseded:
 
     update_count: int
     # The weight that this directory holds beyond the other copy, if that is its backup.
-    difference: OpenShare | None = None
+    differences: tuple[OpenShare, ...] = ()
 
 
 @dataclass(frozen=True, slots=True)
@@ -325,10 +325,10 @@ def apply_record(state: UpgradeState, record: UpgradeRecord) -> None:
             state.directory.leavers, state.corrections = {}, state.corrections | corrections
         case DirectoryAnnounced() if state.directory:
             state.directory.has_announced = True
-        case DirectorySuperseded(update_count, difference) if state.directory:
+        case DirectorySuperseded(update_count, differences) if state.directory:
             _supersede_directory(state, state.directory, update_count)
-            if difference is not None:
-                state.add_share(difference)
+            for share in differences:
+                state.add_share(share)
         case OldStepSettled(is_unknown) if state.directory and (step := state.directory.step):
             indexes = (step.update_index, step.update_index) if is_unknown else None
             state.directory.unknown_indexes = unite_ranges([state.directory.unknown_indexes, indexes])

@@ -242,8 +242,8 @@ class Upgrade:
         has_switched = not self._state.shares[directory.join_blob_name].stripe_count
         if notice.digest != directory.digest or has_switched:
             update_count = notice.update_count if notice.digest else directory.update_count
-            difference = None if has_switched else self._save_difference(directory, notice)
-            self._disk.write(DirectorySuperseded(update_count, difference), True)
+            differences = () if has_switched else self._save_differences(directory, notice)
+            self._disk.write(DirectorySuperseded(update_count, differences), True)
             replica = self._disk.replica
             if (join := replica.joins[replica.join_id]).generation_number != notice.generation_number:
                 version = min(join.version + 2, MAX_JOIN_VERSION - 1)
@@ -252,10 +252,10 @@ class Upgrade:
                 )
         self._disk.delete_unused_blobs()
 
-    def _save_difference(self, directory: OldDirectory, notice: WeightNotice) -> OpenShare | None:
-        """If `notice` is from a backup of `directory`, return a share of the weight that has come or gone since.
+    def _save_differences(self, directory: OldDirectory, notice: WeightNotice) -> tuple[OpenShare, ...]:
+        """If `notice` is from a backup of `directory`, return shares of the weight that has come or gone since.
 
-        No disk has the backup's mass any more, so the share has this directory's estimate.
+        No disk has the backup's mass any more, so they have this directory's estimate.
         """
         surplus_units = sum(each.surplus_units for each in self._state.claims if each.source_id == directory.source_id)
         units, number = surplus_units - notice.surplus_units, self._generation_number
@@ -263,21 +263,24 @@ class Upgrade:
         author_id = compute_id(directory.source_id)
         source_id = compute_id(author_id, JOIN_LABEL)
         if not (is_backup and units and directory.has_estimate) or source_id in self._state.weights:
-            return None
-        entry_id = create_entry_id(author_id, JOIN_LABEL if units > 0 else REPAYMENT_LABEL)
-        share = OpenShare(entry_id, units, Lane.MODEL, number, 1, is_duplicate=True)
-        share = replace(share, is_repayment=units < 0, is_surplus=units > 0)
-        estimate = self.load_old_estimate()
-        if not self._disk.archive.can_save_blob(estimate.nbytes):
-            return None
-        self._disk.archive.save_blob(
-            share.blob_name, BLOCKS_SERIALIZER.encode((RawBlock(0, to_float(units), estimate),))
-        )
-        if share.is_repayment:
-            self._gossip.merge_notices(
-                NoticeList({source_id: WeightNotice(self._get_announcement_time(), units, number)})
-            )
-        return share
+            return ()
+        weights = {create_entry_id(author_id, JOIN_LABEL if units > 0 else REPAYMENT_LABEL): units}
+        # The backup's disk may be gone before it takes back its provisional weight.
+        repayment_id = create_entry_id(directory.author_id, REPAYMENT_LABEL)
+        if notice.surplus_units < 0 and not self._is_counted(repayment_id):
+            weights[repayment_id] = notice.surplus_units
+        estimate, shares = self.load_old_estimate(), []
+        if not self._disk.archive.can_save_blob(len(weights) * estimate.nbytes):
+            return ()
+        for entry_id, weight_units in weights.items():
+            share = OpenShare(entry_id, weight_units, Lane.MODEL, number, 1, is_duplicate=True)
+            shares.append(replace(share, is_repayment=weight_units < 0, is_surplus=weight_units > 0))
+            blocks = (RawBlock(0, to_float(weight_units), estimate),)
+            self._disk.archive.save_blob(share.blob_name, BLOCKS_SERIALIZER.encode(blocks))
+        if units < 0:
+            own_notice = WeightNotice(self._get_announcement_time(), units, number)
+            self._gossip.merge_notices(NoticeList({source_id: own_notice}))
+        return tuple(shares)
 
     def _get_announcement_time(self) -> int:
         return min(max(0, int(self._clock.wall_time)), 2**62)
