@@ -58,6 +58,6 @@ retries, notices, and above all the masked stop (about 330 lines) are more than 
 
 ## Limits
 
-- A peer that stops with fewer than two neighbors that have its names was exposed, and so was one that offers after all others. Both [now defer their values](bugs/P3-neighbor-receives-own-metrics.md).
+- A peer that stops with fewer than two neighbors that have its names is exposed, and so is one that offers after all others. Both are counted, and [deferring their values failed](bugs/P3-neighbor-receives-own-metrics.md).
 - An upload is lost if its aggregator fails after its author has stopped ([L412](bugs/L412-stop-during-metric-batch.md)). Cover is lost if the stopping peer crashes before it has passed the sum on.
 - Two sides of a partition are never added, because their results have no manifests.

@@ -6,7 +6,7 @@
 
 **Cause.** A neighbor subtracts its cover when it uploads it. It took that back only at a second invitation, and only if the owner had not collected its entry meanwhile.
 
-**Fix.** The stopping peer tells each member whose cover it has not used (`UnusedCover`). Cover that cannot return to its entry is [deferred](P3-neighbor-receives-own-metrics.md).
+**Fix.** The stopping peer tells each member whose cover it has not used (`UnusedCover`). Cover that cannot return to its entry becomes a sum of the same window, and counts as an [exposure](P3-neighbor-receives-own-metrics.md).
 
 **Test.** `test_cover_counts_although_its_batch_has_failed`. The search stops 1 to 13 phones in each of 6 windows, mostly around the collection. 3 of 30 seeds lost cover before, and none of those or of 25 new ones after.
 

@@ -6,4 +6,6 @@
 
 **Fix.** The handover starts 2 s before that deadline at the latest.
 
-**Test.** `test_a_suspend_that_succeeds_just_before_its_timeout_has_handed_over_its_values`.
+The fleet's step counts were also 8 to 17% low in such nights. A stop handed them over only with a value of the same window, and now does whenever the fleet collects windows.
+
+**Test.** `test_a_suspend_that_succeeds_just_before_its_timeout_has_handed_over_its_values` and `test_the_steps_of_a_peer_that_stops_count_once`.

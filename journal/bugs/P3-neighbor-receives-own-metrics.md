@@ -8,20 +8,22 @@
 
 **Fix.** Metrics go through [masked batches](../metrics-in-batches.md), also before a stop.
 
-A batch in which fewer than 3 peers had values still went ahead: at a stop without two neighbors that had all of the peer's names, and for a late offer. From 8 members on, the peer now saves such values, and adds them to its next hidden upload.
-The window that lacks them has `has_omitted_names`. A stop also has one batch for each name, so that a rare name does not defer the others.
+A stop has one batch for each name, so a name that the neighbors lack no longer exposes the others. That costs up to 7 more calls for each further name.
 
-No design counts every value in its own window and hides it. If one peer remains after the last phone has stopped, it learns the window's total, and it had the total without that phone.
+**Still open.** A batch in which fewer than 3 peers have values goes ahead. It counts in `exposed_uploads` and `unmasked_metric_shares`.
 
-| Rejected | Reason |
+**A failed attempt: deferral.** In commit e5bd1fab, a peer saved such values, and added them to its next hidden upload. Nothing was exposed, and six nights of 12 real phones reported exactly their 221,112 examples. But single windows were off by a quarter and more,
+and independent testers (language models) found wrong answers in plain use:
+
+| Case | Result |
 |---|---|
-| Drop such values | The last phones of a night would lose a window, and a name that is recorded only at a job's end would never appear. |
-| Add deferred values to the next window, whoever has values in it | Built first. They were lost if it had under 3 contributors: in 2 of 30 simulated nights. |
-| Two additive shares, on two peers that stay | Not built. It needs two such peers for the rest of the window, and other values to hide among, so it would still need deferral. |
+| Six phones took turns, two at a time, beside 3 hosts (W950) | The windows with the losses 10 and 6 were empty. The next, in which all recorded 2, reported 6. |
+| A retry after a restart, and a rollback | [W921](W921-retry-of-a-deferred-metric.md) and [W922](W922-deferred-metrics-cross-a-generation.md) |
+| A phone defers in many jobs | Its count dwarfs a window, which shows its mean to every reader. An age limit would turn that into a loss. |
 
-**Cost.** A window can have values that were recorded before it. Of 12 phones that became dormant together beside one seed, 2 to 6 deferred theirs. One sync for each deferral, and one when the values leave. Up to 7 more calls for each further name at a stop.
+A wrong mean is worse than a counted exposure, so it was undone. Dropping the values instead would leave phones that take turns without any metrics.
 
-**What remains.** A swarm of fewer than 8 members publishes even one contributor's value, so it defers nothing.
+If only one peer stays, no design counts the last phone's value and hides it: that peer learns the window's total, and had the total without that phone. If two stay, each could keep an additive share, and add it in the owner's batch.
+That was not built. One missing share would spoil the sum, and a holder that stops must find a successor that lacks the other share.
 
-**Test.** `test_no_message_has_the_metric_value_of_one_peer` and `test_a_peer_that_stops_without_cover_defers_its_values_and_they_count_once` in `tests/metrics/test_privacy.py`.
-Among 9 real processes, a lone phone's 100 examples were in no window until it had restarted, and then counted once.
+**Test.** `test_no_message_has_the_metric_value_of_one_peer`, `test_phones_that_take_turns_count_in_their_own_window` and `test_a_stopping_peer_hides_each_name` in `tests/metrics/test_privacy.py`. The last is expected to fail for a rare name.

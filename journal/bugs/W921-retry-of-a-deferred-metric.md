@@ -10,3 +10,5 @@ After its restart, a call with the same `metric_id` gave a window 2,003 examples
 **Test.** `test_a_retry_of_a_deferred_value_counts_once_although_no_peer_took_the_stop_sum` in `tests/metrics/test_privacy.py`.
 
 **Cost.** None.
+
+Deferral has since been [undone](P3-neighbor-receives-own-metrics.md), and this fix and its test with it.

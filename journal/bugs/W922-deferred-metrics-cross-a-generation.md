@@ -10,3 +10,5 @@ Over 50 rounds after a rollback, a phone returned, and the window's mean loss wa
 **Test.** `test_a_new_generation_drops_deferred_values` in `tests/metrics/test_privacy.py`.
 
 **Cost.** Those examples are in no window. Within a generation, deferred values still have no limit on their age.
+
+Deferral has since been [undone](P3-neighbor-receives-own-metrics.md), and this fix and its test with it.

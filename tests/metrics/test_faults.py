@@ -66,19 +66,11 @@ def test_values_that_return_late_count_once_or_not_at_all(resume_round):
         record_metric(swarm, name, "loss", 4 if name == paused else 1, 1)
     run_until_round(swarm, 6.01)
     swarm.devices[paused].pause()
-    for name in sorted(swarm.devices.keys() - {paused})[:3]:
-        record_metric(swarm, name, "loss", 1, 1)
     run_until_round(swarm, resume_round)
     swarm.devices[paused].resume()
     run_until_round(swarm, resume_round + 12)
-    (window,) = {repr(each): each for each in (read_windows(swarm, name)[6] for name in swarm.devices)}.values()
-    later_loss = read_windows(swarm, "p0")[12].metrics["loss"]
-    assert (window.peer_count, window.metrics["loss"], window.has_omitted_names, later_loss) in (
-        (29, MetricValue(1, 29), False, MetricValue(1, 3)),
-        (30, MetricValue(33 / 30, 30), False, MetricValue(1, 3)),
-        # No other value was left to hide it, so it counts in the next window.
-        (30, MetricValue(1, 29), True, MetricValue(7 / 4, 4)),
-    )
+    results = {(each.peer_count, each.metrics["loss"]) for each in (read_windows(swarm, n)[6] for n in swarm.devices)}
+    assert results in ({(29, MetricValue(1, 29))}, {(30, MetricValue(33 / 30, 30))})
 
 
 @pytest.mark.parametrize("heal_round", [14, 19, 21, 23, 25, 30])

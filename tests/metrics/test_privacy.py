@@ -1,15 +1,14 @@
 """What other peers and readers learn of one peer's metrics."""
 
-from dataclasses import astuple, fields
+from dataclasses import fields
 
 import pytest
 
 from pushsum import MetricValue
-from pushsum.base.phases import Throttle
 from pushsum.metrics import author
 from pushsum.metrics.totals import convert_to_value
 from pushsum.wire.messages.batches import MassRequest, MemberReply
-from pushsum.wire.messages.metrics import MAX_NAME_COUNT, Census, MetricSumsRequest
+from pushsum.wire.messages.metrics import Census, MetricSumsRequest
 from tests.metrics.support import (
     create_fleet,
     read_windows,
@@ -19,6 +18,7 @@ from tests.metrics.support import (
     run_until_round,
     stop_peers,
 )
+from tests.protocol.faults import expect_failure
 from tests.protocol.support import get_node, restart_peer
 
 LARGE_FLEET = "abcdefghij"
@@ -115,95 +115,29 @@ def test_a_neighbor_gives_no_cover_in_a_batch_of_two_and_the_exposure_is_counted
     assert read_windows(swarm, "b")[6].metrics["loss"].mean == expected_mean
 
 
-def list_handed_over_names(messages):
-    sums = [content for _, each in messages if isinstance(each, MetricSumsRequest) for content in each.sums]
-    return {name for each in sums for name in each.totals}
-
-
-@pytest.mark.parametrize("method", ["close", "suspend", "throttle"])
-@pytest.mark.parametrize("is_crashed", [False, True])
-def test_a_peer_that_stops_without_cover_defers_its_values_and_they_count_once(method, is_crashed):
-    """P3."""
+def stop_with_a_rare_name():
+    """Return, by name, the least contributor count of the sums that a stopping peer has handed over."""
     swarm = create_fleet(LARGE_FLEET)
     run_until_round(swarm, 7)
-    record_metric(swarm, "j", "loss", 7, 2)
-    messages, counters = record_messages(swarm), get_node(swarm, "j").counters
-    stop_peers(swarm, "j", method)
-    run_until_round(swarm, 18.1)
-    assert list_handed_over_names(messages) == set()
-    assert (counters["deferred_metric_entries"], counters["unmasked_metric_shares"]) == (1, 0)
-    assert read_windows(swarm, "a")[12].has_omitted_names
-    if method == "throttle":
-        swarm.devices["j"].set_throttle(Throttle.NONE)
-    else:
-        swarm.devices["j"].start()
-    for end_round, expected in ((24, MetricValue(4, 4)), (36, MetricValue(1, 2))):
-        if is_crashed:
-            restart_peer(swarm, "j")
-        for name in "abcd":
-            record_metric(swarm, name, "loss", 1, 0.5)
-        run_until_round(swarm, end_round + 6.1)
-        assert read_windows(swarm, "a")[end_round].metrics == {"loss": expected}
-
-
-def test_a_stopping_peer_defers_only_the_names_that_its_neighbors_lack():
-    swarm = create_fleet(LARGE_FLEET)
-    run_until_round(swarm, 7)
-    expected_mean, messages = record_losses(swarm, LARGE_FLEET), record_messages(swarm)
+    record_losses(swarm, LARGE_FLEET)
     record_metric(swarm, "j", "rare", 7, 2)
+    messages = record_messages(swarm)
     stop_peers(swarm, "j", "close")
-    run_until_round(swarm, 18.1)
-    assert list_handed_over_names(messages) == {"loss"}
-    assert astuple(read_windows(swarm, "a")[12].metrics["loss"]) == pytest.approx((expected_mean, 55), rel=1e-12)
-    assert swarm.devices["j"].state.deferred_metrics == {"rare": MetricValue(7, 2)}
+    sums = [content for _, each in messages if isinstance(each, MetricSumsRequest) for content in each.sums]
+    return {name: min(len(each.totals[name].contributor_ids) for each in sums) for name in ("loss", "rare")}
 
 
-def test_deferred_names_do_not_exceed_the_limit_of_a_window():
-    swarm = create_fleet(LARGE_FLEET)
-    for run_index in range(3):
-        for index in range(10):
-            record_metric(swarm, "j", f"{run_index}-{index}", 1, 1e18)
-        stop_peers(swarm, "j", "close")
-        swarm.devices["j"].start()
-        swarm.run_rounds(0.5)
-    deferred_names = swarm.devices["j"].state.deferred_metrics.keys()
-    assert len(deferred_names) == MAX_NAME_COUNT
-    assert deferred_names >= {f"2-{index}" for index in range(10)}
+@pytest.mark.parametrize("name", ["loss", pytest.param("rare", marks=expect_failure("P3: no neighbor has the name"))])
+def test_a_stopping_peer_hides_each_name(name):
+    assert stop_with_a_rare_name()[name] >= 3
 
 
-def test_a_retry_of_a_deferred_value_counts_once_although_no_peer_took_the_stop_sum():
-    """W921."""
-
-    def record_loss():
-        swarm.devices["j"].call(lambda core, _: core.record_metric("loss", 7, 2, "first"))
-
+def test_phones_that_take_turns_count_in_their_own_window():
+    """W950."""
     swarm = create_fleet(LARGE_FLEET)
     run_until_round(swarm, 7)
-    record_loss()
-    swarm.network.set_partition({"j"})
-    stop_peers(swarm, "j", "close")
-    assert swarm.devices["j"].state.deferred_metrics == {"loss": MetricValue(7, 2)}
-    swarm.network.set_partition(set())
-    swarm.devices["j"].start()
+    for name in "ghij":
+        record_metric(swarm, name, "loss", 7, 2)
+        stop_peers(swarm, name, "close")
     run_until_round(swarm, 18.1)
-    record_loss()
-    for name in "abcd":
-        record_metric(swarm, name, "loss", 1, 0.5)
-    run_until_round(swarm, 30.1)
-    assert read_windows(swarm, "a")[24].metrics == {"loss": MetricValue(4, 4)}
-
-
-def test_a_new_generation_drops_deferred_values():
-    """W922."""
-    swarm = create_fleet(LARGE_FLEET)
-    run_until_round(swarm, 7)
-    record_metric(swarm, "j", "loss", 7, 2)
-    stop_peers(swarm, "j", "close")
-    assert swarm.devices["j"].state.deferred_metrics == {"loss": MetricValue(7, 2)}
-    swarm.publish_generation("a")
-    swarm.devices["j"].start()
-    run_until_round(swarm, 18.1)
-    for name in "abcd":
-        record_metric(swarm, name, "loss", 1, 0.5)
-    run_until_round(swarm, 30.1)
-    assert read_windows(swarm, "a")[24].metrics == {"loss": MetricValue(1, 2)}
+    assert read_windows(swarm, "a")[12].metrics == {"loss": MetricValue(7, 8)}

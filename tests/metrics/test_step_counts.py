@@ -38,10 +38,12 @@ def test_a_window_has_the_steps_of_all_peers(mixing, names, exposed_count):
 
 
 @pytest.mark.parametrize("method", ["close", "suspend", "throttle"])
-def test_the_steps_of_a_peer_that_hands_its_values_over_count_once(method):
+@pytest.mark.parametrize("recording_names", ["abcde", "abcd"])
+def test_the_steps_of_a_peer_that_stops_count_once(method, recording_names):
     swarm = create_fleet("abcde")
+    read_windows(swarm, "a")
     run_until_round(swarm, 6.5)
-    record_losses(swarm, "abcde")
+    record_losses(swarm, recording_names)
     submit_update(swarm, "e", 1.0, as_step=True)
     wait_until(swarm, lambda: swarm.devices["e"].get_status().mixed_update_index)
     stop_peers(swarm, "e", method)

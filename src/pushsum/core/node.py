@@ -94,7 +94,6 @@ class ShareNode:
         # A new id, new settings or a new generation replace it, so other components must not keep a reference.
         self.engine = self._create_engine(is_copy=is_copied_directory(writer) or self.state.replica.is_forked)
         self.engine.steps.apply_limits(self.limits)
-        self.metrics.recorder.defer_values(self.state.deferred_metrics)
         renew_identity(writer, rng)
         self.save_clock()
         if writer.is_exhausted:
@@ -155,7 +154,8 @@ class ShareNode:
         self._save_first_mix()
         if self.engine.saved_link is not self.state.link:
             self.writer.write_record(self.engine.saved_link)
-        self._save_metrics()
+        if any(metric_ids := (self.metrics.recorder.take_sent_ids(), self.metrics.recorder.take_covered_ids())):
+            self.writer.write_record(MetricIdsSent(*metric_ids), sync=True)
         if self.engine.needs_new_id:
             self._restart_engine()
         self._join_if_possible()
@@ -228,12 +228,6 @@ class ShareNode:
         is_leaving = self.run_state is RunState.LEAVING
         return self.engine.find_handover_blocker() or self.upgrade.find_handover_blocker(is_leaving=is_leaving)
 
-    def _save_metrics(self) -> None:
-        recorder = self.metrics.recorder
-        record = MetricIdsSent(recorder.take_sent_ids(), recorder.take_covered_ids(), recorder.deferred_values)
-        if record.data or record.covered_data or record.deferred_values != self.state.deferred_metrics:
-            self.writer.write_record(record, sync=True)
-
     def _apply_event(self, event: Event) -> None:
         self.run_state = get_next_state(self.run_state, event)
 
@@ -285,8 +279,6 @@ class ShareNode:
         model = load_model(generation, self.writer.archive)
         self.writer.write_replica_record(GenerationStarted(generation.number, generation.schema, model), sync=True)
         self.writer.write_record(DownloadFinished())
-        # They describe the former model, and a later window would report them for this one.
-        self.metrics.recorder.deferred_values = {}
         self.writer.delete_unused_blobs()
         self.models.handle_switch()
         self._restart_engine()

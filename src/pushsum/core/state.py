@@ -16,7 +16,6 @@ from pushsum.base.saved_link import SavedLink
 from pushsum.codec.generations import Generation
 from pushsum.errors import CorruptDataError
 from pushsum.metrics.recorder import MAX_COVERED_IDS_SIZE_BYTES, MAX_ENCODED_IDS_SIZE_BYTES
-from pushsum.metrics.results import MetricValue
 from pushsum.results import Receipt
 from pushsum.tensors.schema import TensorSchema
 from pushsum.upgrade import state as upgrade_state
@@ -86,7 +85,6 @@ class ShareState:
     # And those of `take_covered_ids`.
     covered_metric_ids: bytes = b""
     link: SavedLink = field(default_factory=SavedLink)
-    deferred_metrics: dict[str, MetricValue] = field(default_factory=dict)
     # The last statement of the dedicated seeds to this peer, before it had the trained model.
     has_swarm_trained: bool = False
 
@@ -175,8 +173,6 @@ class CheckpointSaved:
 class MetricIdsSent:
     data: bytes
     covered_data: bytes = b""
-    # Replaces `deferred_metrics`.
-    deferred_values: dict[str, MetricValue] = field(default_factory=dict)
 
 
 @dataclass(frozen=True, slots=True)
@@ -267,8 +263,7 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
                 state.receipts.recent[update_id] = replace(settled, scale=scale, is_scale_exact=is_scale_exact)
         case CheckpointSaved(checkpoint):
             state.checkpoint = checkpoint
-        case MetricIdsSent(data, covered_data, deferred_values):
-            state.deferred_metrics = deferred_values
+        case MetricIdsSent(data, covered_data):
             state.covered_metric_ids = (state.covered_metric_ids + covered_data)[-MAX_COVERED_IDS_SIZE_BYTES:]
             state.metric_ids = (state.metric_ids + data)[-MAX_ENCODED_IDS_SIZE_BYTES:]
         case SavedContacts():
@@ -281,8 +276,6 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
             state.identity = record
         case CopyDetected():
             state.rollback_count += 1
-            # The original may have sent them.
-            state.deferred_metrics = {}
         case SwarmTrainingStated(has_swarm_trained):
             state.has_swarm_trained = has_swarm_trained
         case SwarmLeft():
@@ -296,7 +289,6 @@ def apply_record(state: ShareState, record: ShareRecord) -> None:
         case DownloadFinished():
             state.generation, state.download, state.has_adopted = _get_download(state).generation, None, False
             state.pending_steps.clear()
-            state.deferred_metrics = {}
             state.upgrade.start_generation(state.generation_number)
             if state.pending_join is not None:
                 state.pending_join = replace(state.pending_join, model=state.replica.base)

@@ -16,7 +16,7 @@ from pushsum.base.limits import BoundedDict
 from pushsum.codec.exact import encode_exact
 from pushsum.codec.masked_sums import mask_values
 from pushsum.codec.masking import MaskKeys
-from pushsum.metrics.state import Entry, MaskedUpload, MetricsState
+from pushsum.metrics.state import MaskedUpload, MetricsState
 from pushsum.metrics.totals import VECTOR_EXTENT, encode_vector, hash_name, scale_totals
 from pushsum.roster.context import Context
 from pushsum.rpc.calls import Request
@@ -42,12 +42,6 @@ _MAX_OFFERS_PER_OWNER = 4
 _COVER_FRACTIONS = (0.1, 0.5)
 _MAX_COVER_COUNT = 64 * MAX_NAME_COUNT
 PROMISE_TIMEOUT_S = 0.5
-# A swarm with fewer members is a trial, and reports a name whatever its count of contributors.
-MIN_LARGE_FLEET_MEMBER_COUNT = 8
-
-
-def get_min_contributor_count(context: Context) -> int:
-    return MIN_CONTRIBUTOR_COUNT if context.state.has_member_count(MIN_LARGE_FLEET_MEMBER_COUNT) else 1
 
 
 @dataclass(slots=True)
@@ -75,11 +69,6 @@ class MetricAuthor:
         """A stop should not take the peer's values before this time, or it would make another's batch fail."""
         return max(self._promises.values(), default=-math.inf)
 
-    @property
-    def may_expose_values(self) -> bool:
-        """Whether this peer's values may leave it in a sum of fewer than MIN_CONTRIBUTOR_COUNT peers' values."""
-        return self._context.settings.upload_mode != "masked" or get_min_contributor_count(self._context) == 1
-
     def promise_upload(self, collection_id: int) -> None:
         self._promises.put(collection_id, self._context.clock.now + PROMISE_TIMEOUT_S)
 
@@ -94,15 +83,23 @@ class MetricAuthor:
             if offering.remaining_count and clock.is_due(offering.due_at):
                 offering.remaining_count -= 1
                 offering.due_at = clock.now + _OFFER_INTERVAL_ROUNDS * clock.period_s
-                content = self._get_offered_content(self._state.entries[end_round])
+                content = self._state.entries[end_round].content
                 offer = offerer.create_offer(0, content.manifest, METRIC_KIND, has_update=bool(content.totals))
                 window = OfferedWindow(end_round, content.round_count, "\n".join(content.totals).encode())
                 offers.append(replace(offer, metrics=window))
         return offers
 
     def take_back_cover(self, collection_id: int) -> None:
-        if (cover := self._covers.pop(collection_id, None)) is not None:
-            self._state.adjust_totals(*cover, 1)
+        """Return the cover to its entry. If that has left this peer or can no longer change, make it a sum."""
+        if (cover := self._covers.pop(collection_id, None)) is None:
+            return
+        state, (end_round, totals) = self._state, cover
+        if totals.keys() <= state.find_divisible_totals(end_round).keys():
+            state.adjust_totals(end_round, totals, 1)
+        else:
+            self.count_exposure()
+            manifest = state.create_manifest()
+            state.hold_sum(MetricSum(end_round, state.schedule.window_rounds, manifest, totals=totals))
 
     def handle_member_request(self, request: Request[CallBody], collection: Collection, layout: MetricLayout) -> None:
         # A second invitation shows that the first attempt has failed.
@@ -138,14 +135,21 @@ class MetricAuthor:
                 entry.unconfirmed_upload = MaskedUpload(request.sender, collection_id, masks.batch_id, now)
 
     def count_exposure(self) -> None:
+        """Count that this peer's values have left it in a sum of fewer than MIN_CONTRIBUTOR_COUNT peers' values."""
         if self._context.settings.upload_mode == "masked" and self._context.connections:
             self._context.counters.update(("unmasked_metric_shares", "exposed_uploads"))
 
     def _take_vector(self, collection: Collection, layout: MetricLayout, *, is_hidden: bool) -> Float64Array | None:
         state, end_round = self._state, layout.end_round_index
         if (content := self._find_entry(collection, layout)) is not None:
-            totals = content.totals if layout.is_cover else self._take_entry(collection, layout, is_hidden=is_hidden)
-            return encode_vector(layout, content.census, totals)
+            if not layout.is_cover:
+                state.entries[end_round].collection_ids.add(collection.collection_id)
+                state.recorder.mark_taken_values_sent()
+                if (offering := self._offerings.get(end_round)) is not None:
+                    offering.remaining_count = 0
+                if not is_hidden and _select_totals(content.totals, layout):
+                    self.count_exposure()
+            return encode_vector(layout, content.census, content.totals)
         if not (is_hidden and (totals := self._find_cover_totals(layout))):
             return None
         cover = scale_totals(totals, Fraction(self._context.rng.uniform(*_COVER_FRACTIONS)))
@@ -153,38 +157,11 @@ class MetricAuthor:
         state.adjust_totals(end_round, cover, -1)
         return encode_vector(layout, Census(), cover)
 
-    def _take_entry(self, collection: Collection, layout: MetricLayout, *, is_hidden: bool) -> dict[str, MetricTotal]:
-        """Note that `collection` has this peer's entry, and return those of its totals that may be uploaded."""
-        state, entry = self._state, self._state.entries[layout.end_round_index]
-        totals = _select_totals(self._get_offered_content(entry).totals, layout)
-        is_withheld = not (is_hidden or self.may_expose_values)
-        if totals and not (is_hidden or is_withheld):
-            self.count_exposure()
-        # If another collection may have the entry, values that enter or leave it could count twice or not at all.
-        if not (entry.collection_ids or is_withheld):
-            entry.content = replace(entry.content, totals=entry.content.totals | totals)
-            state.recorder.remove_deferred_values(totals)
-        elif not entry.collection_ids and (withheld := _select_totals(entry.content.totals, layout)):
-            state.defer_totals(withheld)
-            kept = {name: total for name, total in entry.content.totals.items() if name not in withheld}
-            entry.content = replace(entry.content, totals=kept)
-        entry.collection_ids.add(collection.collection_id)
-        state.recorder.mark_taken_values_sent()
-        if (offering := self._offerings.get(layout.end_round_index)) is not None:
-            offering.remaining_count = 0
-        return {} if is_withheld else totals
-
-    def _get_offered_content(self, entry: Entry) -> MetricSum:
-        if entry.collection_ids:
-            return entry.content
-        totals = self._state.add_deferred_totals(entry.content.totals, self._context.state.peer_id)
-        return replace(entry.content, totals=totals)
-
     def _find_entry(self, collection: Collection, layout: MetricLayout) -> MetricSum | None:
         if layout.is_cover:
             return self.stopping_entries.get(collection.collection_id)
         entry = self._state.entries.get(layout.end_round_index)
-        return None if entry is None else self._get_offered_content(entry)
+        return None if entry is None else entry.content
 
     def _find_cover_totals(self, layout: MetricLayout) -> dict[str, MetricTotal]:
         totals = _select_totals(self._state.find_divisible_totals(layout.end_round_index), layout)

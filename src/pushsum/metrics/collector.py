@@ -11,7 +11,7 @@ from dataclasses import dataclass, field, replace
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID
 from pushsum.aggregation.plan import plan_batches
 from pushsum.aggregation.tasks import SubtreeTask
-from pushsum.metrics.author import METRIC_KIND, get_min_contributor_count
+from pushsum.metrics.author import METRIC_KIND
 from pushsum.metrics.state import MetricsState
 from pushsum.metrics.totals import (
     add_totals,
@@ -26,6 +26,8 @@ from pushsum.wire.messages.collections import Capability, Collection
 from pushsum.wire.messages.metrics import MIN_CONTRIBUTOR_COUNT, MetricLayout, MetricSum, MetricTotal, OfferedWindow
 from pushsum.wire.messages.offers import EntryOffer
 
+# A swarm with fewer members is a trial, and reports a name whatever its count of contributors.
+MIN_LARGE_FLEET_MEMBER_COUNT = 8
 # A window finishes no sooner after its end, and after its first offer to this owner. Both leave time for late offers.
 FINISH_ROUNDS = 6
 _MIN_OWNED_ROUNDS = 3
@@ -101,6 +103,11 @@ class MetricCollector:
             elif (end_round in self._state.sums or not is_isolated) and self._context.clock.is_due(window.check_at):
                 self._check_window(end_round, window)
 
+    @property
+    def _min_contributor_count(self) -> int:
+        is_large = self._context.state.join_totals.member_count >= MIN_LARGE_FLEET_MEMBER_COUNT
+        return MIN_CONTRIBUTOR_COUNT if is_large else 1
+
     def _check_window(self, end_round: int, window: _Window) -> None:
         """Collect the offers that do not count yet. If there are none and enough time has passed, finish."""
         clock, state = self._context.clock, self._state
@@ -118,7 +125,7 @@ class MetricCollector:
         elif clock.now < finish_at:
             window.check_at = min(window.check_at, finish_at)
         elif sums:
-            state.history.add_windows([build_window(sums, get_min_contributor_count(self._context))])
+            state.history.add_windows([build_window(sums, self._min_contributor_count)])
         clock.schedule(window.check_at)
 
     def _start_collection(self, end_round: int, pending: Sequence[_Offered], sums: Sequence[MetricSum]) -> _Running:
@@ -127,7 +134,7 @@ class MetricCollector:
         for each in sums:
             known = add_totals(known, {name: total for name, total in each.totals.items() if name in known})
         # A name with too few contributors would be omitted in the end, so it does not leave their devices.
-        min_count = get_min_contributor_count(context)
+        min_count = self._min_contributor_count
         names = select_names(name for name, total in known.items() if len(total.contributor_ids) >= min_count)
         # Authors with the same names share batches, so that they hide each other's values.
         ordered = sorted(pending, key=lambda each: (sorted(each.names.intersection(names)), each.offer.position))

@@ -11,7 +11,6 @@ from pushsum.aggregation.batch import BatchTask
 from pushsum.base.contacts import Contact
 from pushsum.metrics.author import MetricAuthor
 from pushsum.metrics.collector import create_collection
-from pushsum.metrics.state import MetricsState
 from pushsum.metrics.totals import decode_vector, hash_name
 from pushsum.roster.context import Context
 from pushsum.wire.messages.metrics import MIN_CONTRIBUTOR_COUNT, MetricLayout, MetricSum, MetricTotal, UnusedCover
@@ -21,7 +20,6 @@ class CoverBatch:
     def __init__(
         self,
         context: Context,
-        state: MetricsState,
         author: MetricAuthor,
         entry: MetricSum,
         members: Sequence[Contact],
@@ -29,7 +27,6 @@ class CoverBatch:
     ) -> None:
         """Start the batches. Each goes on without the `members` that have not answered in half of `timeout_s`."""
         self._context = context
-        self._state = state
         self._author = author
         self._entry = entry
         self._members = members
@@ -78,14 +75,9 @@ class CoverBatch:
                 unused_ids.setdefault(member, []).append(collection_id)
         for member, collection_ids in unused_ids.items():
             self._context.calls.start_call(member, UnusedCover(tuple(collection_ids)))
-        uncovered = {name: total for name, total in entry.totals.items() if name not in covered}
-        if uncovered and not self._author.may_expose_values:
-            self._state.defer_totals(uncovered)
-            self._state.recorder.mark_taken_values_deferred(uncovered)
-            return replace(entry, totals=covered, has_omitted_names=True)
-        if uncovered:
+        if len(covered) < len(entry.totals):
             self._author.count_exposure()
-        return replace(entry, totals=covered | uncovered)
+        return replace(entry, totals=entry.totals | covered)
 
     def _decode_result(self, name: str) -> tuple[MetricTotal | None, set[int]]:
         """Return the covered total of `name` and the peer ids of its contributors, or None and no ids."""

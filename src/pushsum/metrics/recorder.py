@@ -5,7 +5,6 @@ import hashlib
 import numbers
 import struct
 from collections import OrderedDict
-from collections.abc import Container, Mapping
 from itertools import islice
 from typing import Any, SupportsFloat
 
@@ -17,8 +16,7 @@ from pushsum.wire.messages.metrics import MAX_NAME_COUNT, MAX_NAME_LENGTH, MIN_C
 
 OMITTED_NAMES_WARNING = (
     f"Some metrics are omitted. A fleet can aggregate {MAX_NAME_COUNT} names in one window, "
-    f"and omits a name unless it counts {MIN_CONTRIBUTOR_COUNT} peers that recorded it. "
-    "A peer defers values that no batch can hide to a later window."
+    f"and omits a name unless it counts {MIN_CONTRIBUTOR_COUNT} peers that recorded it."
 )
 ZERO_VALUE = MetricValue(0.0, 0.0)
 _MAX_ID_COUNT = 10_000
@@ -40,13 +38,9 @@ class MetricRecorder:
         # How many of the last ids have values that were not yet taken, and not yet sent.
         self._untaken_id_count = self._unsent_id_count = 0
         self._sent_digests: list[bytes] = []
-        # Those of the unsent ids that are saved already, since their values are deferred.
-        self._saved_unsent_digests: set[bytes] = set()
         # By digest, for calls of any run that have given cover, the fraction of their examples that has not left.
         self._kept_fractions: dict[bytes, float] = {}
         self._covered_rows: list[bytes] = []
-        # What no batch could hide. It is saved, and replaced instead of changed.
-        self.deferred_values: dict[str, MetricValue] = {}
 
     def record_value(
         self, name: str, value: SupportsFloat, example_count: SupportsFloat, metric_id: str | None = None
@@ -75,18 +69,9 @@ class MetricRecorder:
         self._values[name] = combine_values(self._values.get(name, ZERO_VALUE), added)
 
     def mark_taken_values_sent(self) -> None:
-        self._save_taken_ids(self._values)
-        self._unsent_id_count, self._saved_unsent_digests = self._untaken_id_count, set()
-
-    def mark_taken_values_deferred(self, names: Container[str]) -> None:
-        """Save the ids of the taken values of `names` with the deferred values. A restart then has both."""
-        self._saved_unsent_digests.update(self._save_taken_ids(names))
-
-    def _save_taken_ids(self, names: Container[str]) -> list[bytes]:
         calls = islice(reversed(self._recent_values.items()), self._untaken_id_count, self._unsent_id_count)
-        digests = [_compute_call_digest(*key, value) for key, value in calls if key[0] in names]
-        self._sent_digests += [each for each in reversed(digests) if each not in self._saved_unsent_digests]
-        return digests
+        self._sent_digests += reversed([_compute_call_digest(*key, value) for key, value in calls])
+        self._unsent_id_count = self._untaken_id_count
 
     def scale_unsent_values(self, name: str, factor: float, *, is_taken: bool) -> None:
         """Note that cover has left `factor` of the values of `name` that are taken, or else of the other ones."""
@@ -115,30 +100,16 @@ class MetricRecorder:
 
     def get_values(self) -> dict[str, MetricValue]:
         """Return what was recorded since the last `take_values`."""
-        return _limit_values(self._values)
+        return {
+            name: MetricValue(value.mean, min(value.example_count, MAX_JOINED_WEIGHT))
+            for name, value in self._values.items()
+            if value.example_count
+        }
 
     def take_values(self) -> dict[str, MetricValue]:
         values = self.get_values()
         self._values, self._untaken_id_count = dict.fromkeys(self._values, ZERO_VALUE), 0
         return values
-
-    def defer_values(self, values: Mapping[str, MetricValue]) -> None:
-        """If there are too many names, those of `values` stay."""
-        combined = dict(values)
-        for name, value in self.deferred_values.items():
-            combined[name] = combine_values(combined.get(name, ZERO_VALUE), value)
-        self.deferred_values = _limit_values(dict(islice(combined.items(), MAX_NAME_COUNT)))
-
-    def remove_deferred_values(self, names: Container[str]) -> None:
-        self.deferred_values = {name: value for name, value in self.deferred_values.items() if name not in names}
-
-
-def _limit_values(values: Mapping[str, MetricValue]) -> dict[str, MetricValue]:
-    return {
-        name: MetricValue(value.mean, min(value.example_count, MAX_JOINED_WEIGHT))
-        for name, value in values.items()
-        if value.example_count
-    }
 
 
 def combine_values(first: MetricValue, second: MetricValue) -> MetricValue:

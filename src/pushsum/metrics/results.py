@@ -32,7 +32,7 @@ class MetricsWindow:
     metrics: dict[str, MetricValue]
     # Always 0, since the sums are exact.
     mixing_error: float
-    # True if `metrics` lacks a name, for too few contributors or too many names, or if a peer has deferred its values.
+    # True if `metrics` lacks a name, usually because it has too few contributors or exceeds the limit on names.
     has_omitted_names: bool
     # The fraction of the peers that had recently met a peer with an incompatible protocol, which no field counts.
     split_fraction: float = 0.0

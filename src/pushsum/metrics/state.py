@@ -1,4 +1,4 @@
-"""All that a peer knows about fleet metrics. All but deferred values is in memory only. It outlives an engine.
+"""All that a peer knows about fleet metrics. It is in memory only, and outlives an engine that is replaced.
 
 A window is open, then closed, then finished. A closed window is *active* once any peer has values in it or has been
 read, and only then is anything sent for it. A peer keeps its entry and the sums that it holds until it has the result.
@@ -17,17 +17,10 @@ from pushsum.metrics.history import MetricsHistory
 from pushsum.metrics.recorder import MetricRecorder
 from pushsum.metrics.results import FleetMetrics
 from pushsum.metrics.schedule import WindowSchedule
-from pushsum.metrics.totals import MAX_DIGIT, add_totals, convert_to_total, convert_to_value, scale_totals
+from pushsum.metrics.totals import MAX_DIGIT, add_totals, convert_to_total, scale_totals
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
-from pushsum.wire.messages.metrics import (
-    MAX_ACTIVE_WINDOW_COUNT,
-    MAX_NAME_COUNT,
-    Census,
-    MetricsRequest,
-    MetricSum,
-    MetricTotal,
-)
+from pushsum.wire.messages.metrics import MAX_ACTIVE_WINDOW_COUNT, Census, MetricsRequest, MetricSum, MetricTotal
 
 # A window that has no result this long after its end is dropped.
 RETENTION_ROUNDS = 24
@@ -162,7 +155,7 @@ class MetricsState:
             content = replace(content, end_round_index=rounds.stop, round_count=len(rounds))
         if not self._is_over(content.end_round_index) and sum(map(len, self.sums.values())) < _MAX_HELD_SUM_COUNT:
             self.sums.setdefault(content.end_round_index, {})[content.manifest] = HeldSum(content, None, needs_copy)
-            if (content.totals or content.has_omitted_names) and content.end_round_index <= self._clock.swarm_round:
+            if content.totals and content.end_round_index <= self._clock.swarm_round:
                 self.activate_window(content.end_round_index)
 
     def create_manifest(self) -> Manifest:
@@ -172,24 +165,13 @@ class MetricsState:
         """Return a new entry of the window `rounds`, with what was recorded since the last call."""
         totals, self._open_corrections = self._compute_open_totals(peer_id), {}
         self.recorder.take_values()
-        counts = {key: sum(self._counters[name] for name in names) for key, names in _STEP_COUNTER_NAMES.items()}
+        counts = self._count_steps()
         census = Census(**{key: min(count - self._taken_counts[key], MAX_DIGIT) for key, count in counts.items()})
         self._taken_counts = Counter(counts)
         return MetricSum(rounds.stop, len(rounds), self.create_manifest(), census, totals)
 
-    def defer_totals(self, totals: dict[str, MetricTotal]) -> None:
-        """Keep `totals`, which no other peer has, until a batch can hide them."""
-        self.recorder.defer_values(
-            {name: convert_to_value(each) for name, each in totals.items() if each.example_units}
-        )
-        self._counters["deferred_metric_entries"] += 1
-
-    def add_deferred_totals(self, totals: dict[str, MetricTotal], peer_id: int) -> dict[str, MetricTotal]:
-        """Return `totals` plus the deferred values whose names it has room for."""
-        for name, value in self.recorder.deferred_values.items():
-            if name in totals or len(totals) < MAX_NAME_COUNT:
-                totals = add_totals(totals, {name: convert_to_total(value, peer_id)})
-        return totals
+    def has_untaken_step_counts(self) -> bool:
+        return any(count > self._taken_counts[key] for key, count in self._count_steps().items())
 
     def find_divisible_totals(self, end_round: int) -> dict[str, MetricTotal]:
         """Return this peer's totals in the window `end_round`, unless an owner may have them."""
@@ -199,10 +181,8 @@ class MetricsState:
         return entry.content.totals if entry is not None and not entry.collection_ids else {}
 
     def adjust_totals(self, end_round: int, totals: dict[str, MetricTotal], sign: int) -> None:
-        """Add `sign` times `totals` to those that `find_divisible_totals` returns. If it lacks a name, defer them."""
+        """Add `sign` times `totals` to those that `find_divisible_totals` returns, if it has all of their names."""
         if not totals.keys() <= (previous := self.find_divisible_totals(end_round)).keys():
-            assert sign > 0, "cover is a fraction of the divisible totals"
-            self.defer_totals(totals)
             return
         added, is_open = scale_totals(totals, Fraction(sign)), end_round == self.schedule.get_open_rounds().stop
         for name, total in totals.items():
@@ -222,6 +202,9 @@ class MetricsState:
         # Only a client's request is a read. A neighbor's would start a catch-up that spreads to every peer.
         is_ready = connection.remote is not None or self.poll_metrics(1) is not None
         self.history.send_reply(connection, request, is_ready=is_ready)
+
+    def _count_steps(self) -> dict[str, int]:
+        return {key: sum(self._counters[name] for name in names) for key, names in _STEP_COUNTER_NAMES.items()}
 
     def _compute_open_totals(self, peer_id: int) -> dict[str, MetricTotal]:
         totals = {name: convert_to_total(value, peer_id) for name, value in self.recorder.get_values().items()}

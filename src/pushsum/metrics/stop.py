@@ -4,7 +4,6 @@ It hides each entry that no owner has in a `CoverBatch`, and has two running pee
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import replace
 
 from pushsum.base.contacts import Contact
 from pushsum.metrics.author import MetricAuthor
@@ -80,7 +79,8 @@ class MetricsStop:
         reporting.sort(key=lambda each: (each.capability <= Capability.SLOW, -each.connection.heard_at))
         contacts = [each.contact for each in reporting]
         # Peers that stop together take turns, since each can only get cover from those that still have their values.
-        turn_at = deadline - STOP_TIMEOUT_S + (0 if state.is_closing else self._turn_delay_s)
+        has_values = state.recorder.get_values() or any(each.content.totals for each in state.entries.values())
+        turn_at = deadline - STOP_TIMEOUT_S + (self._turn_delay_s if has_values and not state.is_closing else 0)
         start_at = max(context.started_at + _CONNECT_TIMEOUT_S, turn_at, self._author.promised_until)
         if clock.is_due(min(start_at, deadline - _MIN_BATCH_TIME_S)):
             self._start_batches(contacts[:_MAX_MEMBER_COUNT], _COVER_TIME_FRACTION * (deadline - clock.now))
@@ -90,10 +90,14 @@ class MetricsStop:
             self._forwarder.hand_over_sums(sums, [*running, *connected, *self._list_contacts()])
 
     def _has_work(self, route: OwnerRoute | None) -> bool:
-        has_entries = bool(self._state.recorder.get_values() or self._list_unsent_end_rounds())
+        has_entries = self._has_open_entry() or bool(self._list_unsent_end_rounds())
         is_summing = bool(self._batches) or self._collector.is_collecting or self._flusher.has_open_batch
         is_sending = bool(self._forwarder.list_unsent_sums(route)) or self._forwarder.expects_reply()
         return has_entries or is_summing or is_sending
+
+    def _has_open_entry(self) -> bool:
+        state = self._state
+        return bool(state.recorder.get_values()) or (state.is_in_use and state.has_untaken_step_counts())
 
     def _advance_batches(self) -> None:
         for batch in list(self._batches):
@@ -111,12 +115,10 @@ class MetricsStop:
     def _start_batches(self, members: Sequence[Contact], timeout_s: float) -> None:
         context, state = self._context, self._state
         entries: list[MetricSum] = [state.entries.pop(key).content for key in self._list_unsent_end_rounds()]
-        if state.recorder.get_values():
-            entry = state.take_open_values(context.state.peer_id, state.schedule.get_open_rounds())
-            entries.append(replace(entry, totals=state.add_deferred_totals(entry.totals, context.state.peer_id)))
-            state.recorder.remove_deferred_values(entries[-1].totals)
+        if self._has_open_entry():
+            entries.append(state.take_open_values(context.state.peer_id, state.schedule.get_open_rounds()))
         for entry in entries:
             if entry.totals and context.settings.upload_mode == "masked":
-                self._batches.append(CoverBatch(context, state, self._author, entry, members, timeout_s))
+                self._batches.append(CoverBatch(context, self._author, entry, members, timeout_s))
             else:
                 state.hold_sum(entry)

@@ -114,7 +114,6 @@ _DESCRIPTIONS = {
     "unknown_messages": "Messages of a later release that were ignored.",
     "unconnected_uploads": "Stripes with an update that this peer settled alone, and that later spread unmasked.",
     "unmasked_join_uploads": "Stripes of the joined model that went up with under min_aggregation_count models.",
-    "deferred_metric_entries": "Times that this peer kept metric values for a later window, since no batch hid them.",
     "unmasked_metric_shares": "Windows of fleet metrics in which a neighbor received this peer's values.",
     "update_count": "Updates saved since the join.",
     "uploads": "Stripes of this peer's join and updates that it sent, repetitions included.",

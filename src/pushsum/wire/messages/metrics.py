@@ -66,7 +66,7 @@ class MetricLayout:
 
 @dataclass(frozen=True, slots=True)
 class Census:
-    """Sums over the peers that ran at the end of a window. Steps also count if their peer has handed values over."""
+    """Sums over the peers that ran at the end of a window. Steps also count if their peer has stopped cleanly."""
 
     peer_count: _CensusTotal = 0
     current_count: _CensusTotal = 0
