@@ -30,3 +30,6 @@ Two disks that both run connected, on two sides of a partition, can still issue 
 
 **Cost.** 24 bytes in each stripe's manifest for each later run that saves a plain update, or a step before it has caught up, until the next generation.
 A job trains only from a current estimate, and so adds nothing. Steps from before and after such a gap take two uploads.
+
+With `benchmarks/step_latency.py --peers 30 --rounds 20`, in one run each before and after this and the neighboring fixes, `steady` stayed at 1.0 steps a round and 1.44 MB. In `crash_loops`, whose trainers restart often,
+the rate fell from 0.89 to 0.82, and the state grew from 119 to 143 kB. We did not separate the gaps' share of that rate from chance.
