@@ -57,6 +57,19 @@ def test_eight_updates_wait_for_the_ninth_author_of_the_last_block(as_step):
     assert recording.find_leaks(8) == [] and sum_counter(swarm, "minimal_batch_uploads") == 0
 
 
+@pytest.mark.parametrize("step_rounds", [2, 3, 10])
+def test_a_ninth_trainer_with_long_steps_does_not_set_the_pace_of_eight(step_rounds):
+    swarm = create_idle_swarm(9, small_batch_policy="hold")
+    *names, last_name = swarm.devices
+    for tick in range(4 * 20):
+        for name in [*names, *[last_name] * (tick % (4 * step_rounds) == 0)]:
+            status = swarm.devices[name].get_status()
+            if tick % 4 == 0 and status.mixed_update_index == status.update_count:
+                save_updates(swarm, [name], as_step=True)
+        swarm.run_rounds(0.25)
+    assert min(swarm.devices[name].get_status().mixed_update_index for name in names) >= 17
+
+
 def test_the_only_eight_updates_are_published_and_counted():
     swarm = create_idle_swarm(9, small_batch_policy="hold")
     with record_sums() as recording:

@@ -21,7 +21,6 @@ from dataclasses import replace
 import numpy as np
 
 from pushsum.accounts.sums import Lane, Sum, SumHeader, decode_mass
-from pushsum.aggregation.plan import choose_min_count
 from pushsum.aggregation.stragglers import StragglerWatch
 from pushsum.aggregation.uploader import PUBLIC_SEED
 from pushsum.base.contacts import Contact
@@ -190,7 +189,8 @@ class BatchTask:
     def _needs_members(self, pending: Sequence[Call[CallBody]]) -> bool:
         """Return whether the batch can be full with the callees of `pending`, but not without them."""
         count = self._count_other_updates(pending)
-        return count < choose_min_count(self._min_count, count + len(pending)) <= count + len(pending)
+        min_counts = self._min_count, self._collection.min_update_count
+        return any(count < each <= count + len(pending) for each in min_counts)
 
     @property
     def _min_count(self) -> int:

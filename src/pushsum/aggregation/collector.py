@@ -155,6 +155,7 @@ class Collector:
         offers = [each.offer for each in self._pending.values() if not (omits_slow and each.offer.is_slow)]
         if clock.now < (waited_at := self._compute_wait_end(offers, first_at)):
             self._recheck_at = waited_at
+            self._wait.record_wait(offers, self._min_count)
         else:
             self._recheck_at = clock.now + clock.period_s
             self._start_round(offers, -math.inf if is_alone else self._compute_closing_time(first_at))
@@ -274,8 +275,7 @@ class Collector:
 
     def _may_get_more_updates(self, offers: Sequence[EntryOffer]) -> bool:
         """Return whether `offers` have too few updates to hide each other, and none of their authors is stopping."""
-        counts = self._min_count, self._count_expected_authors(), self._count_fast_authors()
-        return self._wait.may_get_more_updates(offers, *counts)
+        return self._wait.may_get_more_updates(offers, self._min_count, self._count_expected_authors())
 
     def _compute_wait_end(self, offers: Sequence[EntryOffer], first_at: float) -> float:
         if not self._may_get_more_updates(offers):
