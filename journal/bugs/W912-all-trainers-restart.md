@@ -8,11 +8,13 @@ The steps moved the model by 1.8 to 2.0 times their mean in three runs, after SI
 **Cause.** The owner's table of trainers and the heartbeat's `training_weight` are only in memory. The first block after the restart counts only the trainers that have returned.
 The argument of [W321](W321-trainers-leave-the-divisor.md) does not apply, since the peers that have heard the announcements return with their disks.
 
-**Fix.** While a trainer has a pending step whose base has no block, it saves each new `training_weight` that it hears. After a restart, its offers have that weight, and an owner that has no row for it reserves that as after a failover.
+**Fix.** While a trainer has an announced or a pending step whose base has no block, it saves each new `training_weight` that it hears. After a restart, its offers have that weight, and an owner that has no row for it reserves that as after a failover.
 
 **Rejected.** Every peer could save the weight, and report it to its neighbors. But the last heartbeat of a slot often precedes its withdrawals, so each slot would begin with the last one's cohort.
 
-**Limit.** The first group knows only the trainers that its members had heard of, and none if it has no pending step from that base.
+**A second case (W961).** At first only a pending step kept the weight. Another tester showed 2.0 times the mean when the first group had announced its steps, and saved them after its restart.
+
+**Limit.** The first group knows only the trainers that its members had heard of, and none if no member had begun a step from that base.
 
 **Cost.** Up to one small record for each heartbeat, without a sync, and 8 bytes in an offer before compression. Trainers that had withdrawn since shorten the steps of one base.
 

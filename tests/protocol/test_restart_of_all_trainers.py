@@ -20,3 +20,21 @@ def test_pending_steps_count_their_mean_after_all_peers_have_stopped(groups):
             swarm.devices[name].start()
         swarm.run_rounds(12)
     assert get_value(swarm, "owner") == pytest.approx(1)
+
+
+def test_steps_count_their_mean_if_the_first_peers_to_return_had_only_announced_theirs():
+    swarm = start_swarm()
+    announce_steps(swarm)
+    swarm.run_rounds(3)
+    save_steps(swarm, "cd")
+    for device in swarm.devices.values():
+        device.stop()
+    for name in ("owner", "a", "b"):
+        swarm.devices[name].start()
+    swarm.run_rounds(3)
+    save_steps(swarm, "ab")
+    swarm.run_rounds(12)
+    for name in "cd":
+        swarm.devices[name].start()
+    swarm.run_rounds(12)
+    assert get_value(swarm, "owner") == pytest.approx(1)

@@ -144,7 +144,7 @@ class StepLog:
     steps_since_sparse_block: int = 0
     # The label just below this one is unused, and no upload of a later step starts before it. 0 stands for no gap.
     gap_stop: int = 0
-    # The last `Heartbeat.training_weight` while a step was pending whose base had no block. All peers may stop.
+    # The last `Heartbeat.training_weight` while a step was announced or pending whose base had no block.
     training_weight: float = 0.0
 
     def add_entry(self, entry: StepEntry) -> "StepLog":

@@ -88,9 +88,9 @@ class StepAuthor:
         # Until its first upload, that step's `data` and narrow integers. Decoding takes a third of an invitation.
         self._unsent_mass: tuple[bytes, FixedPoint] | None = None
         self._loan: _Loan | None = None
-        # Those of the last step of an earlier run, and that run's `StepLog.training_weight`.
-        self._resumed_indexes = self.log.entries[-1].update_indexes if self.log.entries else None
-        self._resumed_weight = self.log.training_weight
+        # The newest base of an earlier run's steps, and that run's `StepLog.training_weight`.
+        step_count, weight = self._find_open_base(), min(self.log.training_weight, MAX_JOINED_WEIGHT)
+        self._previous_cohort = NO_COHORT if step_count is None else Cohort(step_count, weight)
         wait_s = _CRASH_LOOP_ROUNDS * context.clock.period_s * bool(self.log.entries)
         # New settings do not repeat the wait, but a shorter round period shortens it.
         self._offer_at = min(activity.first_offer_times.get(stripe_index, math.inf), context.clock.now + wait_s)
@@ -255,17 +255,20 @@ class StepAuthor:
         if is_stopping:
             self._growing_until = -math.inf
 
+    def _find_open_base(self) -> int | None:
+        """Return the newest base of the announced and the pending steps, unless a block has counted its trainers."""
+        step_counts = [each.step_counts[self._stripe.index] for each in self._activity.starts[-1:]]
+        step_counts += [each.last_base_step_count for each in self.log.entries[-1:]]
+        is_open = step_counts and not find_first_cohort(self._replica.progress.cohorts, max(step_counts))
+        return max(step_counts) if is_open else None
+
     def _find_previous_cohort(self) -> Cohort:
-        """Return the weight that an earlier run knew to be in progress, while no block has counted its last step."""
-        entry = self.log.find_entry(self._resumed_indexes[0]) if self._resumed_indexes else None
-        if entry is None or find_first_cohort(self._replica.progress.cohorts, entry.last_base_step_count):
-            return NO_COHORT
-        return Cohort(entry.last_base_step_count, min(self._resumed_weight, MAX_JOINED_WEIGHT))
+        """Return the weight that an earlier run knew to be in progress, while no block has counted it."""
+        is_counted = find_first_cohort(self._replica.progress.cohorts, self._previous_cohort.step_count)
+        return NO_COHORT if is_counted else self._previous_cohort
 
     def _save_training_weight(self, weight: float) -> None:
-        entries, cohorts = self.log.entries, self._replica.progress.cohorts
-        is_needed = entries and not find_first_cohort(cohorts, entries[-1].last_base_step_count)
-        if is_needed and weight != self.log.training_weight:
+        if weight != self.log.training_weight and self._find_open_base() is not None:
             self._context.write(TrainingWeightSaved(self._stripe.index, weight), False)
 
     def _has_update(self, entries: list[StepEntry]) -> bool:
