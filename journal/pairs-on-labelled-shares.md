@@ -22,7 +22,7 @@ The owner's `Collector` still decides when a round starts. It starts an epoch in
 
 A block's rounding error is recorded nowhere, so it must be small: halves and blocks have a step of 2^-20 of their RMS, about 22 bits
 a value. The sender keeps each half's rounding error, so cancellation within an epoch does no harm. An entry that lacks 2^-24 counts as
-whole. Steps have 12 bits, and are whole at 2^-8. An equal joined model sends no mass, so any fraction stands for all of it.
+whole. Steps have 12 bits, and are whole at 2^-10. At 2^-8, three steps could be 1.1e-3 from their sum, depending on the timing. The change cost 16 simulated trainers 27 shares a step instead of 25, and 0.71 rounds instead of 0.67. An equal joined model sends no mass, so any fraction stands for all of it.
 
 The old version sent about 4 bits a value, as residues against the receiver's estimate, and needed 73 MB and 15 rounds at 32 peers.
 This one needs six times the bytes. Coarse early halves would be safe only if the owner refused to settle until their noise had

@@ -22,7 +22,7 @@ class Precision:
 
 
 _ENTRY_PRECISION = Precision(2.0**-24, 2.0**-20, open_transfer_count=16)
-_STEP_PRECISION = Precision(2.0**-8, 2.0**-10, open_transfer_count=2)
+_STEP_PRECISION = Precision(2.0**-10, 2.0**-10, open_transfer_count=2)
 # A shared model adds only its label and weight, so any fraction stands for the whole.
 _SHARED_MODEL_PRECISION = replace(_ENTRY_PRECISION, whole_shortfall=1.0)
 _MAX_STEP_RATIO = 2.0**-4
