@@ -54,3 +54,4 @@ Some runs could be rescued. If the author of `x` survives and had kept it, it co
 and in a large swarm nearly every block has a `z` and an absent `x`. Neither was built.
 
 **Check.** A tester (a language model) found that the argument holds for a retried update or join if all three disks are destroyed; it does not cover the runs in which the author of `x` survives, whose rescue is untried.
+It stays untried: the negated upload must also exclude a retry of `y` on another side of a partition, or it would trade this loss for a double count.

@@ -25,6 +25,7 @@ So it gives the share to another, and it counts twice if the first receiver retu
 What is below 2^-9 of the step stays on the leaver's disk.
 
 **Check.** A tester (a language model) found a gap: the leaver cannot know the outcome, but it alone decides, so it could list abandoned share ids in its departure, and a receiver could keep each share apart until that departure arrives.
+That is untried. It needs a field in every row of the map of joins, and a receiver would hold each share until the departure reaches it, or for good if the leave is cancelled.
 
 **Test.** `tests/engine/test_remainder_handover.py`, in which an update is 100 times the model. `tests/protocol/test_privacy.py` checks that no receiver attributes planted words.
 `tests/protocol/test_open_limits.py` loses confirmations, and has the open case. On real processes, a leaver that was killed before the confirmations left an error of 2.5e-2 after a 250-fold shrink, and now 1.2e-4.

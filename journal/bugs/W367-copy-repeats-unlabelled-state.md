@@ -20,3 +20,4 @@ See `test_a_copy_with_several_updates_that_its_original_has_lost_repeats_no_earl
 both use that label for different updates. Later, the one that finds its label published sees the same manifest as if its own upload had counted. Any pending update at the time of the snapshot is the form of [L3](L3-copied-disks.md) that is final on both sides.
 
 **Check.** A tester (a language model) found a gap for updates after the snapshot: their values differ, so a digest of each author's updates in the manifest, at 8 bytes an author, would show the second copy that its update is missing; that is not built.
+It stays untried, and would change the format of every manifest.

@@ -470,12 +470,31 @@ def test_with_hold_a_leaver_waits_until_its_retried_update_is_final(phase):
     (entry,), counters = device.state.replica.logs[0].entries, get_counters(swarm, name)
     device.hand_over(is_permanent=True)
     assert not swarm.run_rounds(20, lambda: name not in swarm.devices)
-    assert "small_batch_policy=hold" in device.node.core.describe_handover_blocker()
+    assert "is absent, and with small_batch_policy=hold" in device.node.core.describe_handover_blocker()
     end_fault()
     wait_until(swarm, lambda: name not in swarm.devices, 16)
     assert not is_on_other_disk(swarm, entry, name) and counters["exposed_uploads"] == 0
     swarm.run_rounds(4)
     assert_counts_once(swarm, authors)
+
+
+@pytest.mark.parametrize(("is_copy", "cause"), [(False, "from before a restart"), (True, "of a copied directory")])
+def test_with_hold_a_blocked_leave_names_the_restart_or_the_copy(is_copy, cause):
+    swarm = create_swarm("abcdefghi", stripe_count=1, small_batch_policy="hold", min_aggregation_count=3)
+    set_owner(swarm, "i")
+    for name in "defghi":
+        swarm.devices[name].stop()
+    for name in "abc":
+        submit_update(swarm, name, 1.0)
+        swarm.devices[name].stop()
+    if is_copy:
+        swarm.restore_backup(swarm.take_backup("a"), "a")
+    for name in "abc":
+        swarm.devices[name].start()
+    swarm.run_rounds(12)
+    swarm.devices["a"].hand_over(is_permanent=True)
+    swarm.run_rounds(4)
+    assert cause in swarm.devices["a"].node.core.describe_handover_blocker()
 
 
 def test_a_leaver_waits_for_finality_if_the_absent_owner_is_back():

@@ -6,6 +6,7 @@ with `succession.py`.
 
 import enum
 
+from pushsum.accounts.sums import RESUMED_ACCOUNT_ID, UNKNOWN_ACCOUNT_ID
 from pushsum.engine.share_sender import ShareSender, accept_remainder_share
 from pushsum.engine.stripe import StripeInstance
 from pushsum.engine.succession import Succession, accept_succession
@@ -114,5 +115,18 @@ class Handover:
             return None
         blocker = f"its updates are not yet final in stripe {stripe.layout.index}"
         if self._context.settings.small_batch_policy == "hold":
-            return f"{blocker}, and with small_batch_policy=hold no successor may read them; suspend needs no finality"
+            rule = "with small_batch_policy=hold no successor may read them; suspend needs no finality"
+            return f"{blocker}, because {_describe_doubt(stripe)}, and {rule}"
         return blocker if stripe.is_finality_due() else None
+
+
+def _describe_doubt(stripe: StripeInstance) -> str:
+    """Return why the entries that count are not final. A held batch shares the doubts of all its members."""
+    accounts, entry_ids = stripe.replica.accounts, stripe.author.log.list_entry_ids()
+    sums = (each for each in accounts.viable_sums.values() if any(key.is_in(each.manifest) for key in entry_ids))
+    doubted_ids = {key for each in sums for key in each.header.doubts}
+    if UNKNOWN_ACCOUNT_ID in doubted_ids:
+        return "their batch has an update of a copied directory or of a leaver, which may never become final"
+    if RESUMED_ACCOUNT_ID in doubted_ids:
+        return "their batch has an update from before a restart, which can take 360 rounds while most peers sleep"
+    return "an owner that must decide them is absent"
