@@ -23,6 +23,8 @@ Only a copy of each directory's mass on another disk would tell them apart, and 
 
 Two copies that upgrade before either has announced itself cannot know of each other, and are combined as before. The weight can also stay off by a share that was in flight when the backup was made.
 
+A tester (a language model) checked both arguments of this entry, and found no gap, but [more cases of a wrong weight](W951-restore-keeps-provisional-weight.md).
+
 ## Receipts that never become final
 
 A share that two disks have is in doubt for good. Making it final on one disk needs the other's consent, and that disk may be gone. Of two copies that have saved different updates under one index, only one counts, and its announcement

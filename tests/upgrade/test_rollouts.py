@@ -234,6 +234,26 @@ def test_an_original_takes_back_the_provisional_weight_of_its_deleted_backup():
     assert swarm.devices["host0"].state.replica.get_weight_units(0) == to_units(sum(rollout.weights.values()) + 1)
 
 
+@pytest.mark.parametrize(("seed", "is_backup_first"), [(17, True), (1085, False)])
+def test_the_weight_is_exact_if_the_first_copy_stops_before_it_repays_provisional_weight(seed, is_backup_first):
+    """W951."""
+    rollout = Rollout(DIRECTORY / f"1d0bd08-{seed}.txz")
+    key = next(each for each in rollout.disks if each.endswith("backup"))
+    name, swarm = key.removesuffix("backup"), rollout.swarm
+    first_disk, second_disk = (rollout.disks.pop(each) for each in ((key, name) if is_backup_first else (name, key)))
+    first_name, *later_names = sorted(rollout.disks)
+    first_copy = swarm.start_peer("host0", first_disk)
+    upgrade_peers(rollout, [first_name])
+    swarm.run_rounds(10)
+    assert any(each.is_repayment for each in first_copy.state.upgrade.shares.values())
+    first_copy.stop()
+    second_copy = swarm.start_peer(name, second_disk)
+    swarm.run_rounds(10)
+    upgrade_peers(rollout, later_names)
+    swarm.run_rounds(30)
+    assert second_copy.state.replica.get_weight_units(0) == to_units(sum(rollout.weights.values()))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="L387: no disk has the mass that the backup has added")
 def test_the_average_is_exact_if_a_backup_upgrades_before_its_original():
     rollout, name = upgrade_backup_first(1085)

@@ -275,7 +275,7 @@ class DirectorySuperseded:
     """Another copy of the old directory has upgraded before, and has the updates up to `update_count`."""
 
     update_count: int
-    # The weight that this directory holds beyond the other copy, if that is its backup.
+    # The weight that this directory holds beyond the other copy if that is its backup, and that copy's repayment.
     differences: tuple[OpenShare, ...] = ()
 
 

@@ -253,19 +253,20 @@ class Upgrade:
         self._disk.delete_unused_blobs()
 
     def _save_differences(self, directory: OldDirectory, notice: WeightNotice) -> tuple[OpenShare, ...]:
-        """If `notice` is from a backup of `directory`, return shares of the weight that has come or gone since.
+        """Return shares of the weight that has come or gone since a backup, and of either copy's provisional weight.
 
-        No disk has the backup's mass any more, so they have this directory's estimate.
+        `notice` is from the other copy. No disk has its mass any more, so they have the estimate of `directory`.
         """
         surplus_units = sum(each.surplus_units for each in self._state.claims if each.source_id == directory.source_id)
         units, number = surplus_units - notice.surplus_units, self._generation_number
-        is_backup = notice.digest and notice.version < directory.version and notice.generation_number == number
+        if notice.generation_number != number or not directory.has_estimate:
+            return ()
         author_id = compute_id(directory.source_id)
         source_id = compute_id(author_id, JOIN_LABEL)
-        if not (is_backup and units and directory.has_estimate) or source_id in self._state.weights:
-            return ()
-        weights = {create_entry_id(author_id, JOIN_LABEL if units > 0 else REPAYMENT_LABEL): units}
-        # The backup's disk may be gone before it takes back its provisional weight.
+        if not (notice.digest and notice.version < directory.version) or source_id in self._state.weights:
+            units = 0
+        weights = {create_entry_id(author_id, JOIN_LABEL if units > 0 else REPAYMENT_LABEL): units} if units else {}
+        # The other copy's disk may be gone before it takes back its provisional weight.
         repayment_id = create_entry_id(directory.author_id, REPAYMENT_LABEL)
         if notice.surplus_units < 0 and not self._is_counted(repayment_id):
             weights[repayment_id] = notice.surplus_units
