@@ -26,4 +26,6 @@ A wrong mean is worse than a counted exposure, so it was undone. Dropping the va
 If only one peer stays, no design counts the last phone's value and hides it: that peer learns the window's total, and had the total without that phone. If two stay, each could keep an additive share, and add it in the owner's batch.
 That was not built. One missing share would spoil the sum, and a holder that stops must find a successor that lacks the other share.
 
+A tester (a language model) checked this argument, which holds only if one peer stays, and reran the six phones on real processes after the undo: the windows had 10, 6 and 2.
+
 **Test.** `test_no_message_has_the_metric_value_of_one_peer`, `test_phones_that_take_turns_count_in_their_own_window` and `test_a_stopping_peer_hides_each_name` in `tests/metrics/test_privacy.py`. The last is expected to fail for a rare name.
