@@ -20,6 +20,7 @@ from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.schedules import FIRST_SEED_NAME, SCHEDULES
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import (
+    MAX_CONVERGENCE_ROUNDS,
     NotConvergedError,
     check_audit,
     complete_handover,
@@ -62,6 +63,9 @@ _PEER_COUNTS = (1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 8, 13)
 # More hosts than a view holds. Such a seed costs as much as dozens of others.
 _LARGE_PEER_COUNT, _LARGE_SWARM_PROBABILITY = 38, 0.005
 _MARKER_COUNT = 128
+# The updates that fill held batches need markers too: up to one for each host in each round until the deadline.
+_HOLD_MARKER_COUNT = 3 * _MARKER_COUNT
+_LARGE_HOLD_MARKER_COUNT = _MARKER_COUNT + (_LARGE_PEER_COUNT + 2) * MAX_CONVERGENCE_ROUNDS
 # The markers of a seed that trains, and how many of them it uses before healing. Full batches need the rest.
 _STEP_MARKER_COUNT, _MAX_USED_STEP_MARKER_COUNT = 320, 160
 _TRAINER_COUNTS = (2, 3, 4, 4, 5, 6, 6, 8, 10)
@@ -100,11 +104,18 @@ def run_seed(
     overrides = draw_thresholds(variant_rng) if has_thresholds else []
     schedule_name = _draw_schedule_name(rng, fault_names)
     may_hold = schedule_name is None and not has_steps
-    swarm = _draw_swarm(seed, rng, Scheduler(trace), mixing, may_hold=may_hold, has_steps=has_steps)
+    config, create_workload = _draw_config(seed, rng, mixing, may_hold=may_hold, has_steps=has_steps)
+    holds_updates = config.settings.small_batch_policy == "hold"
+    step_fraction = rng.choice((0.5, 1) if has_steps else (0, 0, 0, 0, 0 if holds_updates else 0.5))
+    is_large = schedule_name is None and not has_steps and rng.random() < _LARGE_SWARM_PROBABILITY
+    marker_count = _STEP_MARKER_COUNT if has_steps else _MARKER_COUNT
+    if holds_updates:
+        marker_count = _LARGE_HOLD_MARKER_COUNT if is_large else _HOLD_MARKER_COUNT
+    swarm = Swarm(config, create_workload(marker_count=marker_count), Scheduler(trace))
     if has_steps:
-        faults = FaultSchedule(swarm, rng.choice((0.5, 1)), _MAX_USED_STEP_MARKER_COUNT)
+        faults = FaultSchedule(swarm, step_fraction, _MAX_USED_STEP_MARKER_COUNT)
     else:
-        faults = FaultSchedule(swarm, step_fraction=rng.choice((0, 0, 0, 0, 0 if _holds_updates(swarm) else 0.5)))
+        faults = FaultSchedule(swarm, step_fraction)
     is_masked = swarm.config.settings.upload_mode == "masked" and mixing != "pairs"
     has_full_batches = has_steps and schedule_name is None and is_masked and rng.random() < 0.6
     overrides += list_privacy_overrides(0) if has_full_batches else []
@@ -130,7 +141,7 @@ def run_seed(
             elif has_steps:
                 _run_training(swarm, faults, rng, fault_names, has_full_batches=has_full_batches)
             else:
-                _run_random_faults(swarm, faults, rng, fault_names)
+                _run_random_faults(swarm, faults, rng, fault_names, is_large=is_large)
             with override_globals(recovery_overrides):
                 _check_recovery_from_faults(swarm, faults)
     except PromiseViolationError as violation:
@@ -155,8 +166,9 @@ def run_seeds(
         yield from pool.imap(functools.partial(run_seed, fault_names=fault_names, mixing=mixing), seeds)
 
 
-def _run_random_faults(swarm: Swarm, faults: FaultSchedule, rng: random.Random, fault_names: Collection[str]) -> None:
-    is_large = rng.random() < _LARGE_SWARM_PROBABILITY
+def _run_random_faults(
+    swarm: Swarm, faults: FaultSchedule, rng: random.Random, fault_names: Collection[str], *, is_large: bool
+) -> None:
     _schedule_route_faults(swarm, faults.counts, fault_names)
     _add_peers(swarm, _LARGE_PEER_COUNT if is_large else rng.choice(_PEER_COUNTS), faults.counts)
     # The oracle reads exact coefficients of updates in a trained swarm only if all joins precede the first step.
@@ -200,9 +212,10 @@ def _draw_schedule_name(rng: random.Random, fault_names: Collection[str]) -> str
     return rng.choices(list(weights), list(weights.values()))[0]
 
 
-def _draw_swarm(
-    seed: int, rng: random.Random, scheduler: Scheduler, mixing: str, *, may_hold: bool, has_steps: bool
-) -> Swarm:
+def _draw_config(
+    seed: int, rng: random.Random, mixing: str, *, may_hold: bool, has_steps: bool
+) -> tuple[SwarmConfig, Callable[..., MarkedWorkload]]:
+    """Return the swarm's config, and a function that creates its workload from a `marker_count`."""
     period_s = rng.choice((0.5, 10.0, 10.0))
     stripe_count = rng.choice((1, 2, 2, 2, 3, 3, 8) if has_steps else (1, 1, 1, 2, 2, 3))
     is_masked = rng.random() < 0.6
@@ -223,9 +236,7 @@ def _draw_swarm(
     if is_large := rng.random() < 0.08:
         sizes["large"] = _LARGE_TENSOR_SIZE // max(1, stripe_count - 1)
     dtype, weight_ratio = rng.choice(("float32", "float64")), rng.choice((1, 10, 10 if holds_updates else 1000))
-    # The updates that fill held batches need markers too.
-    marker_count = _STEP_MARKER_COUNT if has_steps else _MARKER_COUNT * (3 if holds_updates else 1)
-    workload = MarkedWorkload(sizes, dtype, weight_ratio, seed, stripe_count=stripe_count, marker_count=marker_count)
+    create_workload = functools.partial(MarkedWorkload, sizes, dtype, weight_ratio, seed, stripe_count=stripe_count)
     model_scale = _MODEL_SCALE if is_large or rng.random() < 0.4 else 1
     links = LinkModel(
         _LINK_BYTES_PER_ROUND / period_s,
@@ -237,7 +248,7 @@ def _draw_swarm(
     policy = SnapshotPolicy(rng.choice((0.5, 2.0)), min_log_bytes=0)
     max_batch_delay_s = rng.choice((0.0, 0.003, 0.01)) * period_s
     config = SwarmConfig(settings, links, stripe_count, policy, max_batch_delay_s, CHUNK_SIZE_BYTES // model_scale)
-    return Swarm(replace(config, checks_steps=mixing != "pairs"), workload, scheduler)
+    return replace(config, checks_steps=mixing != "pairs"), create_workload
 
 
 def _add_peers(swarm: Swarm, peer_count: int, counts: Counter[str]) -> None:
