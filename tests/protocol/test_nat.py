@@ -292,6 +292,20 @@ def test_only_idle_tunnels_close_when_a_public_peer_joins(seed, monkeypatch):
     assert min(idle_times_s) >= (tuning.IDLE_TIMEOUT_ROUNDS - 0.1) * SwarmSettings().round_period_s
 
 
+def test_a_relay_keeps_at_most_four_tunnels_for_each_idle_peer():
+    """Each peer chooses 3 partners, and replaces one at times. Of the 145 pairs that need a tunnel, 90 open one."""
+    swarm = create_nat_swarm("home", 10, stripe_count=6)
+    for index in range(10):
+        add_peer(swarm, f"symmetric{index}", nat_kind="symmetric")
+    swarm.run_rounds(10)
+    for _ in range(2):
+        for name in swarm.devices:
+            submit_update(swarm, name, 1.0)
+        swarm.run_rounds(1)
+    swarm.run_rounds(20)
+    assert 0 < swarm.devices["public"].get_status().relay_count <= 4 * len(swarm.devices)
+
+
 def test_phones_become_punchable_after_their_first_punches_have_failed():
     swarm = create_swarm(["public"])
     swarm.traversal.punch_failure_fraction = 1.0
