@@ -30,11 +30,18 @@ def train_until_interrupted(trainer, model, seed):
 
 
 def assert_peer_suspends(trainer):
-    """The trainer's own result is also False if a throttle has deferred its last interval."""
-    suspend_peer, results = trainer.peer.suspend, []
-    trainer.peer.suspend = lambda timeout_s: results.append(suspend_peer(timeout_s))
-    trainer.suspend(TIMEOUT_S)
-    assert results == [None]
+    """The trainer's own result must be False if, and only if, a throttle has deferred its last interval."""
+    suspend_peer, checkpoints = trainer.peer.suspend, []
+
+    def suspend_after_reading_checkpoint(timeout_s):
+        checkpoint = trainer.peer.get_checkpoint()
+        suspend_peer(timeout_s)
+        checkpoints.append(decode_checkpoint(checkpoint))
+
+    trainer.peer.suspend = suspend_after_reading_checkpoint
+    is_handed_over = trainer.suspend(TIMEOUT_S)
+    (checkpoint,) = checkpoints
+    assert is_handed_over == (not checkpoint.deferred_progress)
 
 
 def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_trainer, caplog):
