@@ -209,9 +209,13 @@ def test_invalid_input_is_refused(run_job, options, message):
         run_job(**{"model": create_model(), "train_round": add_one} | options)
 
 
-def test_first_rounds_count_as_their_mean_weighted_by_example_count(swarm_factory, tmp_path):
-    # The three steps wait for each other and form one block. In several blocks, their divisors would depend on timing.
-    swarm = swarm_factory(min_aggregation_count=3, small_batch_policy="hold", staleness_limit_rounds=10**6)
+@pytest.mark.parametrize("is_one_block", [True, False])
+def test_first_rounds_count_as_their_mean_weighted_by_example_count(swarm_factory, tmp_path, is_one_block):
+    """The three steps either wait for each other and form one block, or each is saved once the last has counted."""
+    policy = "hold" if is_one_block else "upload"
+    swarm = swarm_factory(
+        min_aggregation_count=3, small_batch_policy=policy, staleness_limit_rounds=10**6, min_cohort_count=1
+    )
     settings = pushsum.TrainerSettings(mix_timeout_rounds=1e6, overlap_threshold_rounds=1e6)
     barrier = threading.Barrier(3, timeout=60)
     listen = "127.0.0.1:0"
@@ -220,6 +224,7 @@ def test_first_rounds_count_as_their_mean_weighted_by_example_count(swarm_factor
         def train_round(model, context):
             wait_until(lambda: seed.get_status().member_count == 4)
             barrier.wait()
+            wait_until(lambda: is_one_block or seed.get_status().trainer_count == index - 1)
             return {"w": model["w"] + index}, 1000 * index
 
         options = {"credentials": paths[index], "listen": listen, "seeds": [seed.address], "max_round_count": 1}
