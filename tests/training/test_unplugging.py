@@ -157,6 +157,29 @@ def test_a_new_amount_of_data_reaches_the_divisor_of_a_real_partner(tmp_path, jo
         wait_until(lambda: publish_step(partner).scale == 0.5)
 
 
+def test_a_real_trainer_with_three_quarters_of_the_data_gets_a_scale_of_one_and_a_half(tmp_path):
+    """Both steps have the divisor 4 once the trainer's announcement reaches the owner before the partner's step."""
+    with Cluster(tmp_path, round_period_s=0.05, staleness_limit_rounds=10**6, min_cohort_count=1) as cluster:
+        for index in range(2):
+            cluster.start_peer(index, model=create_model())
+        client, partner, model, receipts = cluster.get_client(0), cluster.get_client(1), create_model(), []
+        trainer = Trainer(client, model, NO_TIMEOUT, on_update=lambda _, receipt: receipts.append(receipt))
+        trainer.weight = 3
+
+        def get_published_scale(peer, receipt):
+            peer.wait_for_estimate(mixed_after=receipt)
+            return peer.get_receipt(receipt.update_id).scale
+
+        def publish_both_steps():
+            receipt = partner.submit_update(create_model(), update_id=uuid.uuid4().hex, as_step=True)
+            partner_scale = get_published_scale(partner, receipt)
+            model["w"] += 1
+            trainer.step()
+            return partner_scale, get_published_scale(client, receipts[-1])
+
+        wait_until(lambda: publish_both_steps() == (0.5, 1.5))
+
+
 @pytest.mark.parametrize("is_job", [False, True])
 def test_by_default_a_stop_passes_short_timeouts_to_a_peer_that_cannot_publish(
     tmp_path, swarm_factory, monkeypatch, is_job
