@@ -14,6 +14,8 @@ from pushsum.testing.simulator.network import LinkModel
 from pushsum.testing.simulator.scheduler import Scheduler
 from pushsum.testing.simulator.swarm import Swarm, SwarmConfig
 from pushsum.testing.simulator.swarm_checks import check_audit, complete_handover, wait_for_convergence
+from pushsum.testing.simulator.traffic import find_body
+from pushsum.wire.messages.batches import MassRequest
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -195,6 +197,28 @@ def test_a_stopping_author_hands_its_update_to_the_owner_without_an_epoch(is_per
     assert_converges_to(swarm, 2.0)
     assert sum_counter(swarm, "epochs_bypassed") == 1
     assert sum(get_counter(swarm, each.name, "halves_sent") for each in swarm.list_running()) == half_count
+
+
+@pytest.mark.parametrize("is_permanent", [False, True])
+def test_only_a_stopping_author_uploads_to_a_batch(is_permanent):
+    swarm, member_names = create_swarm("abcdef", stripe_count=1, mixing="pairs"), set()
+
+    def record_member(sender, receiver, message):
+        if isinstance(find_body(message), MassRequest):
+            member_names.add(receiver)
+        return message
+
+    swarm.network.intercept = record_member
+    name = find_non_owner(swarm)
+    for each in swarm.devices:
+        submit_update(swarm, each, 1.0)
+    complete_handover(swarm, name, is_permanent=is_permanent)
+    assert_converges_to(swarm, 2.0)
+    for device in swarm.list_running():
+        submit_update(swarm, device.name, 1.2)
+    assert_converges_to(swarm, 3.0)
+    assert member_names == {name}
+    assert sum_counter(swarm, "batches_summed") == 1
 
 
 def test_an_entry_that_a_proxy_holds_does_not_block_later_ones(swarm, monkeypatch):
