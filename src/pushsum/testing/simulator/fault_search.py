@@ -24,6 +24,7 @@ from pushsum.testing.simulator.swarm_checks import (
     NotConvergedError,
     check_audit,
     complete_handover,
+    complete_held_handover,
     wait_for_convergence,
     wait_for_held_updates,
 )
@@ -359,8 +360,10 @@ def _check_recovery_from_faults(swarm: Swarm, faults: FaultSchedule) -> None:
     faults.counts["healing_rounds"] = _wait_for_healed_swarm(swarm, faults)
     names = list(swarm.devices)
     epilogue = rng.choice(("long_partition", "final_suspend", "final_leave", None))
-    # With "hold", a side or a handover may have to wait for a full batch.
-    if epilogue is None or len({each.history.client for each in swarm.devices.values()}) < 2 or _holds_updates(swarm):
+    # With "hold", a side may have too few peers for a batch.
+    if epilogue == "long_partition" and _holds_updates(swarm):
+        return
+    if epilogue is None or len({each.history.client for each in swarm.devices.values()}) < 2:
         return
     rng.shuffle(names)
     faults.counts[epilogue] += 1
@@ -372,6 +375,12 @@ def _check_recovery_from_faults(swarm: Swarm, faults: FaultSchedule) -> None:
     if epilogue == "long_partition":
         count = rng.randrange(1, len(names))
         _check_long_partition(swarm, [names[:count], names[count:]], listeners)
+    elif _holds_updates(swarm):
+        faults.counts["held_handovers"] += 1
+        device = swarm.devices[names[0]]
+        # `leave` waits for finality, which an update that was retried past a destroyed owner never reaches.
+        is_final = all(each and each.is_final for each in map(device.get_receipt, device.history.receipts))
+        complete_held_handover(swarm, names[0], is_permanent=epilogue == "final_leave" and is_final)
     else:
         if listeners - {names[0], names[1]} and rng.random() < 0.5:
             swarm.submit_update(names[1])

@@ -111,10 +111,27 @@ def wait_for_held_updates(swarm: Swarm, before_round: Callable[[], None] = lambd
         compositions = [oracle.get_composition(each.history) for each in devices]
         if any(each is None or each.find_missing(required) for each in compositions):
             for device in devices[: swarm.markers.free_count]:
-                values = _FILLER_SCALE * np.random.default_rng(swarm.rng.getrandbits(32)).normal(size=swarm.schema.size)
-                swarm.submit_update(device.name, swarm.schema.split(values))
+                _submit_filler(swarm, device)
 
     return wait_for_convergence(swarm, before_round=fill_batches, due=due)
+
+
+def complete_held_handover(swarm: Swarm, name: str, *, is_permanent: bool) -> None:
+    """Save an update and hand it over under "hold". In each round, each other peer without a pending one saves one."""
+    node = swarm.devices[name].node
+
+    def fill_batches() -> None:
+        if node is None or not node.is_running:
+            return
+        for device in swarm.list_running():
+            status = device.get_status()
+            if device.name != name and status and status.mixed_update_index == status.update_count:
+                _submit_filler(swarm, device)
+        swarm.scheduler.call_later(swarm.period_s, fill_batches)
+
+    _submit_filler(swarm, swarm.devices[name])
+    fill_batches()
+    complete_handover(swarm, name, is_permanent=is_permanent)
 
 
 def measure_errors(schema: TensorSchema, estimate: Array, target: Float64Array) -> tuple[float, float]:
@@ -165,6 +182,11 @@ def check_audit(swarm: Swarm, devices: Sequence[Device] | None = None) -> AuditR
     )
     require(is_correct, "conservation", f"expected a live weight of {live_weight} in {joined_weight}, got {audit}")
     return audit
+
+
+def _submit_filler(swarm: Swarm, device: Device) -> None:
+    values = _FILLER_SCALE * np.random.default_rng(swarm.rng.getrandbits(32)).normal(size=swarm.schema.size)
+    swarm.submit_update(device.name, swarm.schema.split(values))
 
 
 def _get_served_estimate(swarm: Swarm, device: Device) -> Estimate:
