@@ -154,6 +154,8 @@ class Exchanges:
         for transfer in transfers:
             if transfer.call.state is CallState.ANSWERED and transfer.size_bytes:
                 self.speed.record_transfer(context.clock.now - transfer.started_at, transfer.size_bytes)
+            elif transfer.call.state is CallState.CANCELLED:
+                self.speed.record_unfinished_transfer(context.clock.now - transfer.started_at, transfer.size_bytes)
             elif transfer.call.state in (CallState.FAILED, CallState.REFUSED):
                 # A repeated half would lower the fractions of all other authors, so one that may have arrived is lost.
                 context.counters["halves_lost"] += bool(transfer.size_bytes)

@@ -40,11 +40,16 @@ class LinkSpeed:
         if bytes_per_s:
             self._partner_rates.append(bytes_per_s)
 
+    def record_unfinished_transfer(self, duration_s: float, size_bytes: int) -> None:
+        """Record a transfer that was cancelled after `duration_s`, if that is long. The slowest outlast their epoch."""
+        if duration_s > _MIN_SLOW_DURATION_ROUNDS * self._clock.period_s:
+            self.record_transfer(duration_s, size_bytes)
+
     def record_transfer(self, duration_s: float, size_bytes: int) -> None:
         clock = self._clock
         self._transfers.append((max(duration_s, 1e-3), size_bytes))
         is_long = self.duration_s > _MIN_SLOW_DURATION_ROUNDS * clock.period_s
-        is_measured = len(self._transfers) == _TIMED_COUNT and self._partner_rates
+        is_measured = len(self._transfers) == _TIMED_COUNT and self.bytes_per_s and self._partner_rates
         if is_long and is_measured and _SLOW_RATIO * self.bytes_per_s < statistics.median(self._partner_rates):
             self._slow_until = clock.now + _SLOW_ROUNDS * clock.period_s
             self._transfers.clear()
