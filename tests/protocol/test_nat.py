@@ -391,3 +391,23 @@ def test_a_loopback_contact_is_on_the_machine_of_the_peer_that_names_it(remote_h
     connection.remote_host = remote_host
     overlay.membership.handle_shuffle(connection, Shuffle(((Contact(7, 1, address), 0),), True, False))
     assert Contact(7, 1, expected) in overlay.membership.list_contacts()
+
+
+@pytest.mark.parametrize("options", [{"nat_kind": "symmetric"}, {"is_dial_only": True}])
+def test_with_hold_a_phone_whose_only_neighbor_is_its_rendezvous_can_leave(options):
+    """The two shares of its rounding remainder need different receivers."""
+    swarm = create_swarm([], size=2000, small_batch_policy="hold", min_aggregation_count=3)
+    add_peer(swarm, "public", None)
+    swarm.traversal.punch_failure_fraction = 1.0
+    for name in "abcd":
+        add_peer(swarm, name, None, **options)
+    wait_for_convergence(swarm)
+    for name in swarm.devices:
+        swarm.submit_update(name, swarm.workload.get_model(0) | {"w": 100 * np.sin(np.arange(2000.0) + ord(name[0]))})
+    wait_for_convergence(swarm)
+    swarm.run_rounds(20)
+    assert swarm.devices["a"].get_status().connection_count == 1
+    counters = get_node(swarm, "a").engine._context.counters
+    complete_handover(swarm, "a", is_permanent=True)
+    assert not counters["exposed_uploads"]
+    wait_for_convergence(swarm)

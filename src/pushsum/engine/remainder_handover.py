@@ -129,6 +129,11 @@ class RemainderHandover:
             share.receiver_id = contact.peer_id
             if share.has_update and contact.peer_id in receiver_ids:
                 context.counters["exposed_uploads"] += sum(map(bool, share.payloads))
+        elif not may_repeat and (candidate_ids := list(self._neighbors.punch_candidates)):
+            # A peer that cannot punch may have only one neighbor, its rendezvous.
+            self._neighbors.add_surplus_partners([context.rng.choice(candidate_ids)])
+            share.retry_at = context.clock.now + context.clock.failure_retry_s
+            context.clock.schedule(share.retry_at)
 
     def _choose_receiver(self, avoided_ids: Container[int | None], *, may_repeat: bool) -> Contact | None:
         available = [each.contact for each in self._neighbors.list_available()]
