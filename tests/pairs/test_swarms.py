@@ -1,12 +1,15 @@
 """Pairs in the simulator: slow peers, NAT, adoption, handovers, generations and signed settings."""
 
 from dataclasses import replace
+from types import SimpleNamespace
 
 import pytest
 
 from pushsum.base.documents import DocumentKind
 from pushsum.fleet.signed_settings import SignedSettings, encode_settings
+from pushsum.pairs.exchanges import _Transfer
 from pushsum.pairs.proxy import Proxy, ProxyClient
+from pushsum.rpc.calls import CallState
 from pushsum.settings import SwarmSettings
 from pushsum.testing.simulator.documents import sign_document
 from pushsum.testing.simulator.marked_workload import MarkedWorkload
@@ -154,6 +157,18 @@ def test_a_peer_whose_link_alone_is_slow_leaves_the_exchanges():
         submit_update(swarm, each, 1.0)
     assert_converges_to(swarm, 3.0)
     assert get_counter(swarm, name, "halves_sent") == half_count
+
+
+def test_a_link_is_slow_if_its_transfers_outlast_their_epochs():
+    swarm = create_swarm("ab", size=2000, stripe_count=1, mixing="pairs")
+    exchanges = get_node(swarm, "a").engine._mixer._exchanges
+    exchanges.speed.record_partner(10**9)
+    started_at = exchanges._context.clock.now - swarm.period_s
+    for size_bytes in (4000, 0, 0, 0):
+        call = SimpleNamespace(is_finished=True, state=CallState.CANCELLED)
+        exchanges._transfers.append(_Transfer(call, started_at, (1,), size_bytes))
+    exchanges._finish_calls()
+    assert exchanges.speed.is_slow
 
 
 def test_peers_whose_only_link_is_a_slow_public_peer_find_each_other():
