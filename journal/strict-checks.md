@@ -81,3 +81,28 @@ After that fix, at 946bf34, 42 of the 10,000 seeds from 1000000 failed. None was
 | `handover progress` | 1007308 1007798 1009549 |
 | `progress` | 1000111 |
 | `negative update` | 1008949 |
+
+## Checks that had become weaker
+
+A review by a language model listed these after the core was replaced.
+
+| Check | State |
+|---|---|
+| The version jobs skip the long simulations | Still so. They took 1,612 and 1,793 s beside the main job's 1,842 s, so they have no time to spare. They run the fault search and all shorter simulations. |
+| A scale of 1.5 was checked only in the simulator | Restored, on real processes, in `training/test_unplugging.py`. |
+| `test_job` forced one block | It also runs with one block for each step, and requires the same mean. That needs `min_cohort_count=1`: by default, a job that has ended fills the cohort with the mean weight, and the sum was 13% shorter. |
+| Pairs allowed batches after handovers | `pairs/test_swarms.py` now requires that only the stopping author is asked for an upload while all peers have updates, and that one batch is summed. |
+| The privacy test skipped refinements | It already scores them, as the role `refiner`, and requires that there are some. |
+| Nothing bounded open tunnels | `protocol/test_nat.py` allows 84 for 21 idle peers. Five seeds had 62 to 71, and one without the idle timeout had 98. |
+| The lattice tests are recordings | Still so, since only the decoder remains. Once, the encoder of 0.4 coded 1,000 transfers with the sizes and scales of its property test, 470 of them with refinements. Today's decoder gave the same bits for all. |
+| Two tests wait for all joins | Unchanged. We could not tell which two were meant. The wait in `peer/test_generations.py` is as old as its test, and that in `test_job` only precedes its barrier. |
+| A budget test ignored the result of `suspend` | It must be False exactly if the checkpoint has deferred progress. |
+| The oracle skipped a copy's step receipts | A scale above 0 now requires that the step counts. 40 seeds with copies passed, and 10 of them reached the check. A step may still count at a scale of 0, since another copy can publish it. |
+| Seeds with `hold` had no handover | They now end with a `suspend` or a `leave`, within the usual deadline. That found [H970](bugs/H970-held-leave-with-one-neighbor.md). |
+
+**Wrong guesses in that handover.** A stopping peer first saved an ordinary update, which can be too small to count towards a batch, and three seeds stalled. It now saves one as large as the others'.
+In one of them, with no spare members, its batch of three failed in every round while three other peers published; that was not traced further. Three more seeds left with an update that was not final, for which `leave` waits by design.
+
+**A step rate over too few rounds.** `test_only_the_slow_links_are_leaves_until_they_are_fast_again` required 0.9 steps a round of ten fast trainers in 8 rounds, and read 0.875 on fbf087ba. Their rate over 32 rounds was 0.92.
+They save together, so 8 rounds have 7 or 8 steps of each. The test now requires 0.9 over 32 rounds, and 7 steps in the first 8. The rate was 1.00 in two seeds before [slow steps got lenders](bugs/P711-dropped-step-is-exposed.md), and 0.93 to 1.00 in five on 33703ea7.
+In the one run that was traced, seven trainers had drifted 0.6 rounds from the other three, and waited for them to fill a batch.

@@ -33,6 +33,25 @@ The two seeds in pairs were traced later, on dbf65264. In 5500106, 12 peers reac
 | Absences | Six updates were read as 1.0026. | Probably the checker: with an adoption at 0.97 in place of 1, no coefficient exceeds 1.0003. All were 1 at the end. |
 | 20 peers | Waits returned their update at 0.973. | Not traced. Eleven updates had that factor while a join counted in part. All were 1 at the end. |
 
+**Eight later seeds in pairs** missed the deadline. On 5283255f, 33000283 and 33000684 pass, the second in 51 rounds. In the other six, one public peer is the only relay, and its link is full:
+
+| Seed | Peers | Use of that peer's uplink in 60 rounds | Of which relayed | With a later deadline |
+|---|---|---|---|---|
+| 33000775 | 6, all slow, in two address families | 91% | 29% | Current after 68 rounds. The seed passes. |
+| 33000459 | 7, all links slow | 100% | 98% | Current after 73 rounds. The seed passes. |
+| 33000614 | 12 | 95% | 70% | Current after 132 rounds. The next updates need over 200, while 22 epochs settle. |
+| 33000696 | 8, with 8 stripes | 80% | 58% | 2 are current after 110 rounds. For 20 rounds the link is mostly idle, probably while a peer with a slow link exchanges. |
+| 33000071 | 16, all slow | 100% | 81% | 3 are current after 140 rounds. |
+| 33000101 | 16, with 8 stripes | 100% | 90% | 1 is current after 170 rounds, and 33 epochs have settled. |
+
+A peer is current only once its join is whole, which needs about 20 exchanges for each peer. Epochs keep settling in all six, so none is a stall. The last three runs were stopped there, and are not shown to converge.
+
+A relayed partner is allowed in 5% of the *draws*, and a busy relay declines most invitations, so most *exchanges* are relayed. **Tried and dropped:** one such decision for each exchange, and no relayed partner while a direct one is invited.
+In 33000614 that cut the relayed part from 70% to 26%, but all six seeds still failed, and so did 33000684.
+
+**Seeds with `hold`.** A swarm of 38 now has markers for all rounds until the deadline, and 32001000, with its size forced, passes with 538 of them. Smaller swarms have 384, which slow links can still use up (97100595).
+97101785, 97300080, 97300121 and 97700563 also missed the deadline of their convergence, among about 390 seeds with `hold`, and were not traced.
+
 **Test.** `test_copies_that_offer_the_same_held_update_do_not_count_towards_its_batch` in `tests/protocol/test_copied_disks.py`.
 
 **Cost.** None.

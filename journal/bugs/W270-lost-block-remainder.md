@@ -8,7 +8,9 @@ the error exceeds 1e-3 until one returns or a new generation starts. Absent auth
 
 **Leavers** now [pass their remainders on](W342-remainder-of-a-leaver.md).
 
-The fault search met the authors' case in seed 8420086. Three disks were lost, the model shrank 11-fold, and the error of 1.6e-3 had the norm of two of their remainders.
+The fault search met the authors' case in seed 8420086, with an error of 1.6e-3. All disks but a backup were lost, and a new peer trained from an initial model with an eleventh of the old one's RMS. The restored peer then adopted that model.
+It had rounded its pending updates for the old one, and dropped their remainder as every copy does. They also carried the remainder of its join, which no longer counts. Each is 1.1e-3 of the new model.
+With the first kept, the error was 1.1e-3, and had a correlation of 0.99 with the second.
 
 **Attempts.** 24 simulated peers saved one update each, some disks were destroyed, among them those with the block's remainder, and one update then shrank the tensor. Each figure is one run.
 
