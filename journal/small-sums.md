@@ -28,3 +28,18 @@ Every member can read its estimate before and after a block. The difference is t
 The counters of a lone peer and of a masked batch of few joins were missing. A join that adopts an estimate counts as a model, although it is public.
 
 **Check.** A tester (a language model) found by reasoning that the arguments hold for the only update, the only joined model, a peer without contacts and modified peers.
+
+## Results
+
+Distinct sets of authors that a subtraction isolates, and exposed uploads, with 100 simulated peers and four seeds. In `pauses`, a tenth of the peers pause in each round.
+
+| Arguments of the search | Subtractions before and after | Exposed uploads before and after |
+|---|---|---|
+| `updates pauses 100 4` | 7, 1 | 54 of 1,642; 11 of 1,948 |
+| `updates owners 100 4` | 4, 1 | 0 of 2,730; 1 of 2,784 |
+| `steps pauses 36 10`, with 36 peers and ten seeds | 1, 0 | None |
+
+`benchmarks/step_latency.py fleet_churn` with 100 peers and one stripe made 0.90 to 0.95 steps a round with four seeds, against 0.87 to 0.98 before, for 289 to 313 kB a peer and round against 286 to 299.
+
+On real processes, 300 trainers ran 600 jobs of 2 to 8 rounds on four cores, with 118 kills and 164 pauses. None of their 2,295 uploads was exposed, and 8 were in a sum of just 8.
+Only a third of those jobs ended with all steps published, and the model moved by 8 steps in about 30 rounds. With 110 trainers, it moved by 7.9 both with and without the changes for P821 to P823. That slowness was not traced.

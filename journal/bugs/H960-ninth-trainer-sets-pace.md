@@ -6,7 +6,7 @@
 
 **Cause.** Every block of just 8 waited 3 rounds for any further trainer that had announced a step.
 
-**Fix.** It waits only if the last two drafts had a ninth author without a wait. A batch of 9 also drops a late member again, unless it would then be dropped itself. The same run makes 0.97 steps a round.
+**Fix.** A block of steps waits only if the last two drafts had a ninth author without a wait. A batch of 9 also drops a late member again, unless it would then be dropped itself. The same run makes 0.97 steps a round.
 
 **Test.** `test_a_ninth_trainer_with_long_steps_does_not_set_the_pace_of_eight` in `tests/protocol/test_subtraction.py`.
 

@@ -57,6 +57,16 @@ def test_eight_updates_wait_for_the_ninth_author_of_the_last_block(as_step):
     assert recording.find_leaks(8) == [] and sum_counter(swarm, "minimal_batch_uploads") == 0
 
 
+def test_eight_plain_updates_wait_again_for_a_ninth_author_that_is_always_late():
+    swarm = create_idle_swarm(9, small_batch_policy="hold")
+    *names, last_name = swarm.devices
+    for each in [names, [last_name]] * 2:
+        save_updates(swarm, each)
+        swarm.run_rounds(1.5)
+    assert {each.get_status().mixed_update_index for each in swarm.list_running()} == {2}
+    assert sum_counter(swarm, "minimal_batch_uploads") == 0
+
+
 @pytest.mark.parametrize("step_rounds", [2, 3, 10])
 def test_a_ninth_trainer_with_long_steps_does_not_set_the_pace_of_eight(step_rounds):
     swarm = create_idle_swarm(9, small_batch_policy="hold")

@@ -266,9 +266,6 @@ class Collector:
     def _count_expected_authors(self) -> int:
         return self._context.state.join_totals.member_count
 
-    def _count_fast_authors(self) -> int:
-        return self._count_expected_authors()
-
     def _split_offers(self, kind: UploadKind, offers: Sequence[EntryOffer], min_count: int) -> list[list[EntryOffer]]:
         """Return the offers of each collection to start."""
         return list(separate_slow_offers(offers, min_count))
@@ -460,9 +457,7 @@ class Collector:
         elif self._may_drop_slow(offers) and not any(map(self._history.is_slowest, offers)):
             collection = replace(collection, straggler_timeout_s=_SLOW_TIMEOUTS * context.connections.timeouts.base_s)
         collection = replace(collection, keeps_live_members=self._keeps_live_members(draft, offers))
-        update_count, is_held = sum(each.has_update for each in offers), draft.offer_kind.needs_full_batch
-        author_count = self._count_fast_authors() if is_held and not is_slow else 0
-        if 0 < self._min_count < update_count and max(update_count, author_count) >= 2 * self._batch_size:
+        if self._min_count and sum(each.has_update for each in offers) >= 2 * self._batch_size:
             collection = replace(collection, min_update_count=min(self._min_count + 1, self._batch_size))
         task: SumTask
         if epochs is None or epochs.try_bypass_epoch(offers):

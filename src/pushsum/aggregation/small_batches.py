@@ -24,7 +24,8 @@ class SmallBatchWait:
         self._has_waited = False
 
     def record_wait(self, offers: Sequence[EntryOffer], min_count: int) -> None:
-        self._has_waited |= sum(each.has_update for each in offers) == min_count
+        """Only a trainer is held up by a wait. Plain updates that are saved meanwhile share one upload."""
+        self._has_waited |= sum(each.has_update and each.kind.lane is Lane.STEP for each in offers) == min_count
 
     def record_draft(self, offers: Sequence[EntryOffer], min_count: int) -> None:
         if (count := sum(each.has_update and not each.is_slow for each in offers)) >= min_count:

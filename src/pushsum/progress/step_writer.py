@@ -305,9 +305,6 @@ class StepWriter(Collector):
     def _count_expected_authors(self) -> int:
         return self._trainers.compute_totals().count
 
-    def _count_fast_authors(self) -> int:
-        return self._count_fast_trainers()
-
     def _get_version(self) -> object:
         return ref(self._replica.progress)
 
