@@ -1,4 +1,4 @@
-# W236: optimizer state that was restored after the join undid other peers' updates
+# W236: optimizer state that was restored after the join undid other peers' updates (partly fixed)
 
 **Found by.** A language model's independent check of the clients.
 
@@ -17,11 +17,19 @@ In JAX, an assignment of only the state before any training needs no block.
 The origin had kept an offset from the wrong weights. For Optax's MADGRAD, COCOB and Mechanic it now becomes the weights, and the sum
 of steps zero (`test_an_origin_restarts_from_other_weights`). That costs their momentum at each join.
 
-**What remains.** In PyTorch, the sums of COCOB and TRAC have no common names, so their origin keeps its offset.
+**Origins in PyTorch.** A tester (a language model) noted that only a general rule is impossible. So the origins of `parameterfree`'s COCOB and KT now get the offset at which a zero gradient
+moves nothing, as MADGRAD's does. That of TRAC becomes the weights, since TRAC has no sum of steps, and rescales the offset itself. The state's names select the rule, and no values do.
+In the table, another peer's update takes a weight to 1.5, the optimizer alone loads its earlier state, and 20 steps follow.
+
+| Optimizer | Before | After |
+|---|---|---|
+| COCOB and KT of `parameterfree` 0.0.1 | 1.0 | 1.5 |
+| TRAC of `pytorch-optimizer` | 2.05 | 1.5 |
+
+`test_a_parameter_free_optimizer_changes_no_remote_update_and_repeats_no_step` has optimizers with the same state. The cost is TRAC's offset, from which it tunes its scale, after each such load.
+
+**What remains.** In PyTorch, the origin of any other optimizer keeps its offset, and so does that of a release of these with other names.
 `test_an_unknown_origin_that_is_restored_alone_follows_the_weights` is an expected failure.
 
-**The correct loop.** An origin whose offset the optimizer's own steps have made has the same values, and must keep it. Only the sum of those steps differs, and reading it would need each optimizer's private names. `tests/training/test_ambiguous_loops.py` has it, and passes.
-Its optimizer has no such sum. So the pair shows that no general rule exists, and not that a rule for COCOB or TRAC is impossible. Exporting the weights with the state would serve every optimizer, and
-[failed for W201](W201-optimizer-reload-resets-copies.md), since it breaks the loading of earlier checkpoints.
-
-A tester (a language model) checked this, and agrees that only a general rule is impossible, so rules for the keys of COCOB and TRAC are left to try.
+**The correct loop.** An origin whose offset the optimizer's own steps have made has the same values, and must keep it. Only the sum of those steps differs, and reading it needs that optimizer's private names. `tests/training/test_ambiguous_loops.py` has it, and passes.
+Exporting the weights with the state would serve every optimizer, and [failed for W201](W201-optimizer-reload-resets-copies.md).

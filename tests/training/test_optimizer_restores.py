@@ -34,10 +34,42 @@ class AveragingOptimizer(torch.optim.Optimizer):
         parameter.lerp_(iterate, 0.5)
 
 
+class OriginOptimizer(torch.optim.Optimizer):
+    """Computes the weights from an origin, with the state names of the parameter-free optimizer `name`."""
+
+    def __init__(self, parameters, name):
+        super().__init__(parameters, {})
+        self.name = name
+        vars(self).update({"COCOB": {"_alpha": 4.0}, "KT": {"_wealth": 1.0, "_iter": 2}}.get(name, {}))
+
+    @torch.no_grad()
+    def step(self):
+        [parameter] = (group := self.param_groups[0])["params"]
+        if self.name == "COCOB":
+            state = self.state[parameter]
+            origin, bound = state.setdefault("x0", parameter.clone()), state.setdefault("L", torch.full((3,), 2.0))
+            total = state.setdefault("sum_negative_gradients", torch.zeros(3)).sub_(parameter.grad)
+            norms = state.setdefault("grad_norm_sum", torch.zeros(3)).add_(parameter.grad.abs())
+            reward = state.setdefault("reward", torch.zeros(3)).addcmul_(parameter.grad, origin - parameter)
+            offset = (reward + bound) * total / ((norms + bound).maximum(self._alpha * bound) * bound)
+        elif self.name == "KT":
+            [origin], [total] = group.setdefault("x0", [parameter.clone()]), group.setdefault("theta", [torch.zeros(3)])
+            offset = total.sub_(parameter.grad) * self._wealth / self._iter
+        else:
+            if self.name == "TRAC":
+                origin = self.state["trac"].setdefault(id(parameter), parameter.clone())
+            else:
+                origin = self.state["_trac"].setdefault(id(parameter), {"ref": parameter.clone()})["ref"]
+            # The scale of the offset changes with each nonzero gradient.
+            offset = (parameter - origin - parameter.grad) * (1.25 if parameter.grad.any() else 1)
+        parameter.copy_(origin + offset)
+
+
 class Loop:
     def __init__(self, key, create_trainer=None, optimizer_state=None):
         self.module = nn.ParameterDict({"w": torch.ones(3)})
-        self.optimizer = AveragingOptimizer(self.module.parameters(), key)
+        optimizer_class = AveragingOptimizer if key in ("z", "x0") else OriginOptimizer
+        self.optimizer = optimizer_class(self.module.parameters(), key)
         if optimizer_state:
             self.optimizer.load_state_dict(optimizer_state)
         self.trainer = create_trainer and create_trainer(self.module)
@@ -146,6 +178,22 @@ def test_an_optimizer_that_is_restored_alone_changes_no_remote_update(join_train
         loop.optimizer.load_state_dict(state)
     for target in (loop.module, loop.optimizer) if case == "exported" else ():
         target.state_dict()
+    assert loop.finish_training()[1:] == pytest.approx([1.5, 1])
+
+
+@pytest.mark.parametrize("name", ["COCOB", "KT", "TRAC", "trac-optimizer"])
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_parameter_free_optimizer_changes_no_remote_update_and_repeats_no_step(join_trainer, name, is_restored):
+    """W236 and W980."""
+    loop = Loop(name, join_trainer)
+    loop.take_steps(3)
+    state = copy_state(loop.optimizer)
+    loop.load_remote_update()
+    if is_restored:
+        loop.optimizer.load_state_dict(state)
+    expected = loop.module["w"].detach().numpy().copy()
+    assert loop.finish_training() == pytest.approx(expected, abs=1e-5)
+    loop.take_steps(3)
     assert loop.finish_training()[1:] == pytest.approx([1.5, 1])
 
 

@@ -3,6 +3,7 @@
 from collections import defaultdict
 from collections.abc import Callable, Collection, Iterator
 from dataclasses import dataclass, field
+from functools import partial
 from typing import Any
 
 import numpy as np
@@ -29,6 +30,8 @@ _BUILT_IN_KEYS = {
     "ax",
 }
 _BUILT_IN_KEYS |= {"row_var", "col_var", "mu_product", "eta", "d", "t", "H_diag", "prev_flat_grad", "lr", "initial_lr"}
+# The state of `parameterfree.COCOB`, beside its origin `x0`.
+_COCOB_KEYS = ("sum_negative_gradients", "grad_norm_sum", "L", "reward")
 # The stride is a prime, so that the sample has every row and column alike.
 _SAMPLE_INDEXES = 1_000_003 * np.arange(256)
 
@@ -170,18 +173,38 @@ def compute_copy_digest(optimizer: Optimizer, key: str, parameter: torch.Tensor,
 
 
 def create_offset_reader(optimizer: Optimizer, key: str, parameter: torch.Tensor) -> Callable[[], Array] | None:
-    """For MADGRAD's origin, return a function for its offset from the weights if the optimizer is at rest."""
-    entries = _get_own_state(optimizer).get(parameter)
-    if key != "x0" or not isinstance(entries, dict) or not entries.keys() >= {"s", "grad_sum_sq"}:
+    """For the origin of MADGRAD, COCOB, KT or TRAC, return a function for its offset from the weights.
+
+    With that offset, a step with a zero gradient does not change `parameter`.
+    """
+    if key == "trac":
+        # TRAC has no sum of steps. It rescales the offset itself.
+        return lambda: np.zeros_like(read_values(parameter))
+    if key != "x0":
         return None
-    groups = (group for group in optimizer.param_groups if any(each is parameter for each in group["params"]))
-    epsilon = float(next(groups, {}).get("eps", 0))
+    attributes, entries = vars(optimizer), _get_own_state(optimizer).get(parameter)
+    if attributes.keys() >= {"_wealth", "_iter"} and (sums := collect_state(optimizer, {parameter}).get("theta")):
+        # `parameterfree.KT` keeps its state in its groups.
+        return lambda: np.asarray(-read_values(sums[parameter]) * attributes["_wealth"] / max(1, attributes["_iter"]))
+    if not isinstance(entries, dict):
+        return None
+    if entries.keys() >= {"s", "grad_sum_sq"}:
+        groups = (group for group in optimizer.param_groups if any(each is parameter for each in group["params"]))
+        return partial(_compute_madgrad_offset, entries, float(next(groups, {}).get("eps", 0)))
+    if entries.keys() >= set(_COCOB_KEYS) and "_alpha" in attributes:
+        return partial(_compute_cocob_offset, entries, float(attributes["_alpha"]))
+    return None
 
-    def read_offset() -> Array:
-        denominator = np.cbrt(read_values(entries["grad_sum_sq"])) + epsilon
-        return np.asarray(read_values(entries["s"]) / np.where(denominator, denominator, np.inf))
 
-    return read_offset
+def _compute_madgrad_offset(entries: dict[str, torch.Tensor], epsilon: float) -> Array:
+    denominator = np.cbrt(read_values(entries["grad_sum_sq"])) + epsilon
+    return np.asarray(read_values(entries["s"]) / np.where(denominator, denominator, np.inf))
+
+
+def _compute_cocob_offset(entries: dict[str, torch.Tensor], alpha: float) -> Array:
+    negative_sum, magnitude_sum, max_magnitude, reward = (read_values(entries[key]) for key in _COCOB_KEYS)
+    denominator = np.maximum(magnitude_sum + max_magnitude, alpha * max_magnitude) * max_magnitude
+    return np.asarray(-(reward + max_magnitude) * negative_sum / np.where(denominator, denominator, np.inf))
 
 
 def collect_state(
@@ -223,7 +246,8 @@ def _iterate_state(optimizer: Optimizer) -> Iterator[tuple[object, torch.Tensor,
                 entries = list(zip(parameters, values, strict=True)) if len(values) == len(parameters) else []
             for parameter, entry in entries:
                 for key, value in entry.items() if isinstance(entry, dict) else [(attribute, entry)]:
-                    yield key, parameter, value
+                    # The package `trac-optimizer` has its origin under this name.
+                    yield "trac" if (attribute, key) == ("_trac", "ref") else key, parameter, value
 
 
 def _flatten_lists(value: object) -> list[object]:
