@@ -12,10 +12,10 @@ from pushsum.accounts.parts import Part
 EMPTY = Manifest(), AuthorDivisors()
 
 
-def add_block(branch, author_ids, divisor):
+def add_block(branch, author_ids, divisor, digest=0):
     parent, divisors = branch
     added = Manifest.from_parts(Part(each, parent.get_stop(each), parent.get_stop(each) + 1) for each in author_ids)
-    return parent | added, divisors.add_block(parent, added, parent | added, divisor)
+    return parent | added, divisors.add_block(parent, added, parent | added, divisor, digest)
 
 
 def list_divisors(branch, author_ids):
@@ -32,6 +32,15 @@ def test_each_author_has_the_divisor_of_its_last_block_and_no_other_is_kept(seed
         expected |= dict.fromkeys(authors, divisor)
         assert list_divisors(branch, author_ids) == [expected.get(each) for each in author_ids]
     assert len(branch[1].values) == 8 * len(set(expected.values()))
+
+
+def test_only_sparse_blocks_add_the_digest_of_the_previous_block_of_each_author():
+    assert not add_block(add_block(EMPTY, [1], 10.0), [1], 20.0)[1].previous_numbers
+    branch = EMPTY
+    for author_ids, digest in [([2], 3), ([1, 2], 5), ([2, 3], 0), ([1], 7)]:
+        branch = add_block(branch, author_ids, 10.0, digest)
+    assert [branch[1].find_projection_digest(branch[0], each, is_previous=True) for each in (1, 2, 3)] == [5, 5, None]
+    assert len(branch[1].values) == 8 * 3
 
 
 def test_the_oldest_divisors_become_unknown(monkeypatch):

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from pushsum.accounts import step_remainder
+from pushsum.accounts import author_divisors, step_remainder
 from pushsum.aggregation import batch
 from pushsum.base.device_limits import DeviceLimits
 from pushsum.compression import rows
@@ -211,6 +211,58 @@ def test_a_lent_step_keeps_its_rows_if_its_block_precedes_that_of_a_later_upload
         settle_sum(*arguments)
     training.wait_until_published()
     training.swarm.run_rounds(1)
+    assert measure_error(training, slice(None)) < 1e-3
+
+
+@pytest.mark.parametrize(
+    ("is_lent_first", "has_other_rows", "has_digests", "later_step_count"),
+    [
+        (False, False, True, 20),
+        (False, True, True, 20),
+        (True, True, True, 20),
+        (True, False, False, 0),
+        pytest.param(True, False, False, 3, marks=expect_failure("L421: changed rows are lost")),
+    ],
+)
+def test_an_absent_author_keeps_the_unsent_rows_of_a_lent_step_and_a_later_one(
+    fine_rounding, monkeypatch, is_lent_first, has_other_rows, has_digests, later_step_count
+):
+    """A merge of branches removes the digest of each author's previous block."""
+    if not has_digests:
+        encode = author_divisors._encode
+        monkeypatch.setattr(author_divisors, "_encode", lambda values, numbers, _=None: encode(values, numbers))
+    training = Training(9, small_batch_policy="hold", min_cohort_count=1)
+    training.train(3)
+    slow, *fast = training.nodes
+    monkeypatch.setattr(Engine, "is_slow", property(lambda engine: engine is slow.engine))
+    monkeypatch.setattr(type(slow.engine._pace), "is_slow", property(lambda pace: pace is slow.engine._pace))
+    training.swarm.run_rounds(4)
+    monkeypatch.setattr("pushsum.progress.step_writer.compute_divisor", lambda *_: 9.0)
+    sums, settle_sum = [], StepWriter.settle_sum
+    with monkeypatch.context() as patch:
+        patch.setattr(StepWriter, "settle_sum", lambda *arguments: sums.append(arguments))
+        for nodes in (training.nodes, fast):
+            for node in nodes:
+                training.submit_step(node)
+            training.swarm.run_rounds(1.5)
+            if has_other_rows:
+                patch.setattr(rows, "SPARSE_ROW_FRACTION", 0.2)
+    author = next(node for node in fast if not node.engine.owned_stripe_count)
+    assert all([each.is_lent for each in log.entries] == [True, False] for log in author.state.step_logs)
+    author.stop()
+    training.nodes.remove(author)
+    for arguments in sorted(sums, key=lambda each: each[1].kind.has_lenders != is_lent_first):
+        settle_sum(*arguments)
+    training.wait_until_published()
+    training.train(later_step_count)
+    for node in () if has_digests else training.nodes:
+        node.synced_count = len(node.log)
+        node.stop()
+        node.start()
+    training.nodes.append(author)
+    author.start()
+    training.swarm.run_rounds(12)
+    assert author.counters["branches_received"] >= 2 and not author.has_pending_step()
     assert measure_error(training, slice(None)) < 1e-3
 
 

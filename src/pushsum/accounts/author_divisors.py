@@ -1,11 +1,12 @@
 """For each author of a branch, the divisor of the last block with its steps.
 
 An author that gets a whole branch instead of that block needs it for its receipt, and the block's projection for its
-remainder. This takes two bytes an author.
+remainder. This takes two bytes an author. With sparse blocks, two more identify the author's previous block, since a
+lent step and a later one can both be published while the author is absent.
 """
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
@@ -28,13 +29,16 @@ class AuthorDivisors:
     numbers: bytes = b""
     # For each of `values`, `Projection.compute_digest` of its block, as a float64. Empty stands for zeros.
     projection_digests: bytes = b""
+    # Like `numbers`, for each author's previous block. Empty stands for zeros, as it is without `projection_digests`.
+    previous_numbers: bytes = b""
 
     def find_divisor(self, manifest: Manifest, author_id: int) -> float | None:
         divisor, _ = self._find_block(manifest, author_id)
         return divisor if MIN_DIVISOR <= divisor <= MAX_DIVISOR else None
 
-    def find_projection_digest(self, manifest: Manifest, author_id: int) -> float | None:
-        divisor, digest = self._find_block(manifest, author_id)
+    def find_projection_digest(self, manifest: Manifest, author_id: int, *, is_previous: bool = False) -> float | None:
+        divisors = replace(self, numbers=self.previous_numbers) if is_previous else self
+        divisor, digest = divisors._find_block(manifest, author_id)
         return digest if divisor else None
 
     def add_block(
@@ -45,16 +49,22 @@ class AuthorDivisors:
             return self
         parent_ids, author_ids = _list_author_ids(parent), _list_author_ids(manifest)
         values, numbers = self._decode(len(parent_ids))
+        added_ids, previous = _list_author_ids(added), None
         if len(author_ids) > len(parent_ids):
             numbers, parent_numbers = np.zeros(len(author_ids), np.int64), numbers
             numbers[author_ids.searchsorted(parent_ids)] = parent_numbers
-        added_ids = _list_author_ids(added)
-        numbers[author_ids.searchsorted(added_ids)] = len(values) + 1
+        added_indexes = author_ids.searchsorted(added_ids)
+        if projection_digest or self.projection_digests:
+            previous = np.zeros_like(numbers)
+            _, parent_previous = replace(self, numbers=self.previous_numbers)._decode(len(parent_ids))
+            previous[author_ids.searchsorted(parent_ids)] = parent_previous
+            previous[added_indexes] = numbers[added_indexes]
+        numbers[added_indexes] = len(values) + 1
         if parent.parts:
             # The parts of a step in several blocks have no single divisor.
             partial_ids = np.array([each.author_id for each in decode_parts(parent.parts)], np.uint64)
             numbers[author_ids.searchsorted(np.intersect1d(partial_ids, added_ids))] = 0
-        return _encode(np.vstack([values, (divisor, projection_digest)]), numbers)
+        return _encode(np.vstack([values, (divisor, projection_digest)]), numbers, previous)
 
     def _find_block(self, manifest: Manifest, author_id: int) -> list[float]:
         """Return the divisor and the projection digest of the author's last block, or zeros if that is unknown."""
@@ -92,13 +102,17 @@ def merge_divisors(branches: Sequence[tuple[Manifest, AuthorDivisors]], manifest
     return _encode(all_values, numbers * ~has_conflict)
 
 
-def _encode(values: Float64Array, numbers: Array) -> AuthorDivisors:
-    """Keep the latest of the `values` that `numbers` refer to."""
-    kept = np.flatnonzero(np.bincount(numbers, minlength=1)[1:])[-_MAX_VALUE_COUNT:]
+def _encode(values: Float64Array, numbers: Array, previous: Array | None = None) -> AuthorDivisors:
+    """Keep the latest of the `values` that `numbers` or `previous` refer to."""
+    used = numbers if previous is None else np.concatenate([numbers, previous])
+    kept = np.flatnonzero(np.bincount(used, minlength=1)[1:])[-_MAX_VALUE_COUNT:]
     new_numbers = np.zeros(len(values) + 1, "<u2")
     new_numbers[kept + 1] = np.arange(1, len(kept) + 1)
     divisors, digests = values[kept].astype("<f8").T
-    return AuthorDivisors(divisors.tobytes(), new_numbers[numbers].tobytes(), digests.tobytes() * bool(digests.any()))
+    if not digests.any():
+        return AuthorDivisors(divisors.tobytes(), new_numbers[numbers].tobytes())
+    previous_numbers = b"" if previous is None else new_numbers[previous].tobytes()
+    return AuthorDivisors(divisors.tobytes(), new_numbers[numbers].tobytes(), digests.tobytes(), previous_numbers)
 
 
 def _find_first_rows(rows: Array) -> Array:

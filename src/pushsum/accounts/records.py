@@ -521,6 +521,9 @@ def _apply_step_record(
                     state.peer_id,
                     header.manifest,
                     header.author_divisors,
+                    progress.merged.header.author_divisors.find_projection_digest(progress.manifest, state.peer_id)
+                    if progress.merged
+                    else None,
                     partial(get_projector, state.schema, stripe),
                     partial(
                         step_remainder.find_changed_mask, get_row_layout(state.schema, stripe), progress.merged, values

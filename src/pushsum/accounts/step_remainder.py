@@ -94,6 +94,7 @@ def keep_branch_rows(
     author_id: int,
     manifest: Manifest,
     divisors: AuthorDivisors,
+    known_digest: float | None,
     get_projector: Callable[[Projection], Projector],
     find_changed_mask: Callable[[], Array | None],
     bounds: Bounds,
@@ -102,9 +103,14 @@ def keep_branch_rows(
 
     The branch identifies the projection of the author's last block. If this disk lacks it, as disk format 3 does, every
     row that the branch has changed may have been sent, and is dropped, since none may count twice.
+    `known_digest` is that of the author's last block before this branch.
     """
     entries, digest = list_added_entries(log, manifest), divisors.find_projection_digest(manifest, author_id)
     is_one_upload = len(entries) == 1 or not any(each.is_lent or each.author_id != author_id for each in entries)
+    if not is_one_upload and log.sparse_uploads and all(each.author_id == author_id for each in entries):
+        previous_digest = divisors.find_projection_digest(manifest, author_id, is_previous=True)
+        digests = None if known_digest in (None, previous_digest) else (previous_digest, digest)
+        return _keep_rows_of_two_blocks(log, entries, digests, get_projector, find_changed_mask, bounds)
     if not (entries and is_one_upload) or (digest is None and not len(log.remainder)):
         return log.drop_remainder()
     if digest == 0:
@@ -115,6 +121,40 @@ def keep_branch_rows(
     if (projection := next((each for each in projections if each.compute_digest() == digest), None)) is None:
         return _keep_rows(log, entries, find_changed_mask(), divisor, bounds)
     return keep_unsent_rows(log, author_id, manifest, get_projector(projection), bounds)
+
+
+def _keep_rows_of_two_blocks(
+    log: StepLog,
+    entries: list[StepEntry],
+    digests: tuple[float | None, float | None] | None,
+    get_projector: Callable[[Projection], Projector],
+    find_changed_mask: Callable[[], Array | None],
+    bounds: Bounds,
+) -> StepLog:
+    """Keep the unsent rows of a lent step and of later ones. `digests` are those of their blocks, in either order.
+
+    Unless `digests` identify both uploads, every row that the branch has changed is dropped.
+    """
+    later, lent = entries[1:], entries[:1]
+    if any(each.is_lent for each in later):
+        return log.drop_remainder()
+    uploads = {(each.stop, float(each.projection.compute_digest())): each.projection for each in log.sparse_uploads}
+    matches = [
+        keys
+        for order in ({digests, digests[::-1]} if digests else ())
+        for keys in [list(zip((later[0].stop, lent[0].stop), order, strict=True))]
+        # An upload that is not sparse has no record.
+        if all(key in uploads or key[1] == 0 for key in keys)
+    ]
+    if len(matches) != 1:
+        mask, divisor = find_changed_mask(), max(each.projection.divisor for each in log.sparse_uploads)
+        return _keep_rows(_keep_rows(log, later, mask, divisor, bounds), lent, mask, divisor, bounds)
+    for part, (stop, digest) in zip((later, lent), matches[0], strict=True):
+        if digest:
+            projector = get_projector(uploads[stop, digest])
+            mask = None if projector.has_all_rows else projector.build_mask()
+            log = _keep_rows(log, part, mask, projector.projection.divisor, bounds)
+    return log
 
 
 def find_changed_mask(layout: RowLayout, previous: Branch | None, values: Array) -> Array | None:
