@@ -30,4 +30,20 @@ The pair has the same calls only while exported state does not name its weights,
 
 It was not kept. The lead that is dropped was never saved as an update.
 
-A tester (a language model) checked this: it holds for state from a run without a trainer, and otherwise an untried fix avoids both failures, by keeping the exported weights on the peer's disk under the digest of the copies, for one use.
+A tester (a language model) checked this. The argument holds for state from a run without a trainer, and otherwise the peer's disk could name the weights.
+
+**A second attempt.** Each export wrote the weights to a file under the digest of the copy, and the next trainer that met that digest used the file and deleted it.
+The table has the trained weight after the resumed run. The last two columns use `schedulefree.SGDScheduleFree`, which exports in `eval()` mode.
+
+| The file is also deleted | Export, stop | Export, train on, stop | `eval()`, export, stop | `eval()`, export, `train()`, stop |
+|---|---|---|---|---|
+| (Expected: a loop without a trainer) | 1.375 | 1.375 | 1.369 | 1.369 |
+| (Today, with no file) | 1.266 | 1.375 | 1.250 | 1.313 |
+| never | 1.375 | 1.484 | 1.369 | 1.432 |
+| by the next optimizer step | 1.375 | 1.375 | 1.369 | 1.432 |
+| by that, or an update from other weights | 1.375 | 1.375 | 1.369 | 1.313 |
+
+One use does not suffice, since the exporting run can submit the lead itself. The last rule repeated nothing, but keeps the lead only if the weights do not change after the export, so periodic checkpoints gain nothing.
+It was not kept: every export would write the model to the peer's disk, and the prototype used a directory of its own, with no rule for a crash between an update and the deletion, for the age of a lead, or for a new generation.
+
+**State.** Argued for state from a run without a trainer. Open otherwise: the case of a last export has a working prototype, and no argument against a fix.

@@ -67,7 +67,19 @@ In the simulator, six phones took turns in 24 jobs of two steps. The table has t
 A lone job's rows still overshoot, probably because its two steps make the same correction. In the second row the phones suspended one after another, and all 24 suspends timed out for lack of a full batch, where none had before.
 In a large fleet a job ends in every round, so every block would have all rows. The change was not kept.
 
-A tester (a language model) checked the argument of the three properties: it holds if a row must count at its receipt's scale, and dividing a late row by its load since its base, so that repeated corrections count as their mean, is untried.
+**Short jobs: a third failed attempt.** A tester (a language model) found that the argument holds if a row must count at its receipt's scale, and proposed that repeated corrections count as their mean.
+Each author summed the load of each row of its remainder over all blocks since that row was left there, and divided the row by that load, if over 1, in its upload.
+In the simulator, six phones took turns in 36 jobs of two steps. The last column is from steps that add 1 to random rows, whatever the estimate is, and includes the remainders.
+
+| Divided | Largest value over the optimum | Final mean squared error | Part of the final steps that is kept |
+|---|---|---|---|
+| Nothing, with `all` | 1.13 | 0.027 | |
+| Nothing | 5.12 | 0.38 | 100% |
+| The remainder | 2.35 | 0.14 | 80% |
+| The remainder and the new step | 1.82 | 0.13 | 70% |
+
+The test's limit is 1.5. A correction that is already published cannot be divided later, so `n` of them add up to about 1 + 1/2 + ... + 1/`n`, and not to their mean.
+The rule also discards parts of final steps that repeat nothing. It was not kept.
 
 **Tests.** `test_rare_rows_that_all_trainers_start_to_push_do_not_overshoot`, `test_rows_that_all_trainers_start_to_change_are_in_every_later_block`,
 `test_the_remainder_of_a_trainer_that_has_stopped_is_dropped`.
