@@ -9,7 +9,16 @@ from pushsum.progress import step_author, step_writer
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MemberRequest
 from tests.protocol.faults import pause_at_first, record_messages
-from tests.protocol.support import add_peer, are_published, find_name, get_node, restart_peer, sum_counter, wait_until
+from tests.protocol.support import (
+    add_peer,
+    are_published,
+    find_name,
+    get_node,
+    list_owners,
+    restart_peer,
+    sum_counter,
+    wait_until,
+)
 from tests.protocol.test_block_drafts import (
     classify_as_slow,
     count_published,
@@ -53,6 +62,18 @@ def test_trainers_that_hide_a_late_step_go_on_without_it(monkeypatch, peer_count
     train_until_released(swarm, names, 7, 20_000)
     assert not are_published(swarm, ["slow"])
     assert all(swarm.devices[name].get_status().update_count >= 5 for name in names)
+    assert swarm.run_rounds(120, lambda: not any(each.state.pending_steps for each in swarm.list_running()))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_trainers_that_cannot_lend_after_a_failover_do_not_wait_for_a_late_step(monkeypatch):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 6, as_step=True)
+    swarm.run_rounds(0.6)
+    swarm.devices[list_owners(swarm)[0]].stop()
+    assert swarm.run_rounds(6, lambda: are_published(swarm, names))
+    # The slow peer offers its step again once it has downloaded the swarm's first block.
+    train_until_released(swarm, names, 30, 20_000)
+    assert all(swarm.devices[name].get_status().update_count >= 25 for name in names)
     assert swarm.run_rounds(120, lambda: not any(each.state.pending_steps for each in swarm.list_running()))
     assert sum_counter(swarm, "exposed_uploads") == 0
 

@@ -264,7 +264,13 @@ class StepWriter(Collector):
         offers = [self._history.classify_offer(self._take_latest_offer(each)) for each in finished.offers]
         offers = [each for each in offers if not self._is_outdated(each)]
         draft.author_ids -= {each.author.peer_id for each in finished.offers}
-        for part in filter(None, self._fill_slow_batch(draft.offer_kind, offers, is_last_chance=True)):
+        fast, slow = self._fill_slow_batch(draft.offer_kind, offers, is_last_chance=False)
+        if all(each.is_slow for each in slow):
+            # Without a loan, the others would wait for the whole slow upload. Their next steps can be lent.
+            for offer in slow:
+                self._add_offer(offer, self._context.clock.now)
+            slow = []
+        for part in filter(None, (fast, slow)):
             self._start_collection(self._open_draft(draft.offer_kind, part), part)
 
     def _take_latest_offer(self, offer: EntryOffer) -> EntryOffer:
