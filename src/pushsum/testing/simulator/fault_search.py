@@ -64,9 +64,6 @@ _PEER_COUNTS = (1, 2, 2, 3, 3, 3, 4, 4, 5, 5, 6, 8, 13)
 # More hosts than a view holds. Such a seed costs as much as dozens of others.
 _LARGE_PEER_COUNT, _LARGE_SWARM_PROBABILITY = 38, 0.005
 _MARKER_COUNT = 128
-# The updates that fill held batches need markers too: up to one for each host in each round until the deadline.
-_HOLD_MARKER_COUNT = 3 * _MARKER_COUNT
-_LARGE_HOLD_MARKER_COUNT = _MARKER_COUNT + (_LARGE_PEER_COUNT + 2) * MAX_CONVERGENCE_ROUNDS
 # The markers of a seed that trains, and how many of them it uses before healing. Full batches need the rest.
 _STEP_MARKER_COUNT, _MAX_USED_STEP_MARKER_COUNT = 320, 160
 _TRAINER_COUNTS = (2, 3, 4, 4, 5, 6, 6, 8, 10)
@@ -111,7 +108,8 @@ def run_seed(
     is_large = schedule_name is None and not has_steps and rng.random() < _LARGE_SWARM_PROBABILITY
     marker_count = _STEP_MARKER_COUNT if has_steps else _MARKER_COUNT
     if holds_updates:
-        marker_count = _LARGE_HOLD_MARKER_COUNT if is_large else _HOLD_MARKER_COUNT
+        # The updates that fill held batches need one for each host in each round until the deadline.
+        marker_count += ((_LARGE_PEER_COUNT if is_large else max(_PEER_COUNTS)) + 2) * MAX_CONVERGENCE_ROUNDS
     swarm = Swarm(config, create_workload(marker_count=marker_count), Scheduler(trace))
     if has_steps:
         faults = FaultSchedule(swarm, step_fraction, _MAX_USED_STEP_MARKER_COUNT)
