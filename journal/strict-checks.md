@@ -98,6 +98,7 @@ A review by a language model listed these after the core was replaced.
 | Two tests wait for all joins | Unchanged. We could not tell which two were meant. The wait in `peer/test_generations.py` is as old as its test, and that in `test_job` only precedes its barrier. |
 | A budget test ignored the result of `suspend` | It must be False exactly if the checkpoint has deferred progress. |
 | The oracle skipped a copy's step receipts | A scale above 0 now requires that the step counts. 40 seeds with copies passed, and 10 of them reached the check. A step may still count at a scale of 0, since another copy can publish it. |
+| A seed ends at a forked account | Still so: the fork is a real divergence (L500). No seed of 200 with only snapshots, partitions and kills ended there, so a check of the recovery had no case to test it. |
 | Seeds with `hold` had no handover | They now end with a `suspend` or a `leave`, within the usual deadline. That found [H970](bugs/H970-held-leave-with-one-neighbor.md). |
 
 **Wrong guesses in that handover.** A stopping peer first saved an ordinary update, which can be too small to count towards a batch, and three seeds stalled. It now saves one as large as the others'.

@@ -49,8 +49,9 @@ A peer is current only once its join is whole, which needs about 20 exchanges fo
 A relayed partner is allowed in 5% of the *draws*, and a busy relay declines most invitations, so most *exchanges* are relayed. **Tried and dropped:** one such decision for each exchange, and no relayed partner while a direct one is invited.
 In 33000614 that cut the relayed part from 70% to 26%, but all six seeds still failed, and so did 33000684.
 
-**Seeds with `hold`.** A swarm of 38 now has markers for all rounds until the deadline, and 32001000, with its size forced, passes with 538 of them. Smaller swarms have 384, which slow links can still use up (97100595).
-97101785, 97300080, 97300121 and 97700563 also missed the deadline of their convergence, among about 390 seeds with `hold`, and were not traced.
+**Seeds with `hold`.** Five of about 390 missed the deadline of their convergence. Four of them had saved about as many updates as they had markers, after which no batch is filled. Every such swarm now has a marker for each host in each round.
+That changes the model and so the run. 97300080, 97300121 and 97700563 then passed, and so did 180 new seeds and 32001000 with 38 peers. 97100595, which has slow links behind one public peer, still fails. The fifth, 97101785, is a large swarm, and was not traced.
+In 97300121, a peer's only connection went silent at an address change, just after injected delays of 4 rounds. It closed that connection 29 rounds later, and dialed again after 8 more.
 
 **Test.** `test_copies_that_offer_the_same_held_update_do_not_count_towards_its_batch` in `tests/protocol/test_copied_disks.py`.
 
