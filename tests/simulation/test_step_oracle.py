@@ -1,7 +1,9 @@
 """Seeds that train keep every promise, and the step oracle catches each planted bug."""
 
 import dataclasses
+from collections import Counter
 
+import numpy as np
 import pytest
 
 from pushsum.accounts import branches
@@ -9,7 +11,9 @@ from pushsum.engine.steps import Steps
 from pushsum.progress import step_author, trainer_table
 from pushsum.progress.activity import Activity
 from pushsum.progress.step_writer import StepWriter
+from pushsum.testing.simulator.announcements import Announcement
 from pushsum.testing.simulator.fault_search import run_seed
+from pushsum.testing.simulator.step_branches import BranchModel, Step, StripeModel
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.testing.simulator.violations import PromiseViolationError
 from tests.protocol.support import create_swarm
@@ -104,3 +108,22 @@ def test_planted_bug_is_caught(name, monkeypatch):
     with pytest.raises(PromiseViolationError) as error:
         run_training()
     assert error.value.promise == expected_check
+
+
+def add_queued_steps(first_divisor):
+    """Publish a step of "a", and then two of "b" from the same base, of which only the second was announced."""
+    announcements = [Announcement(name, weight, 0, (0,), 0.0, 10.0) for name, weight in (("a", 1.0), ("b", 3.0))]
+    steps = [
+        Step("a step1", 0, 1, 1.0, announcements[0], (0,)),
+        Step("b step1", 1, 2, 2.0, None, (0,)),
+        Step("b step2", 2, 2, 3.0, announcements[1], (0,)),
+    ]
+    model, branch = StripeModel(0, dict(enumerate(steps)), Counter()), BranchModel(np.zeros(3))
+    for weights, divisor in (([1.0, 0.0, 0.0], first_divisor), ([0.0, 2.0, 3.0], 4.0)):
+        branch = model.add_block(branch, np.array(weights) / divisor, divisor, 1.0, lambda base: announcements)
+
+
+def test_an_author_that_announces_only_its_second_step_counts_with_the_weight_of_its_first():
+    add_queued_steps(first_divisor=3.0)
+    with pytest.raises(PromiseViolationError, match="more than in their mean of 3"):
+        add_queued_steps(first_divisor=2.9)

@@ -184,20 +184,18 @@ class StripeModel:
     def _check_mean(self, branch: BranchModel, base_steps: int, name: str) -> None:
         """Each announced step from `base_steps` must be divided by at least the weight of all that `branch` has."""
         base, weights, divisors = branch.bases[base_steps], dict[object, float](), dict[Step, float]()
-        seen_ids = set[int]()
+        first_weights = dict[int, float]()
         for block in self.list_blocks(branch.blocks):
             for step in block.coefficients:
-                if self._find_base(step) != base_steps:
+                if self._find_base(step) != base_steps or not step.bit & branch.steps:
                     continue
-                # An author's later step from that base follows its first, whether or not that had to be counted.
-                if step.author_id in seen_ids or not step.bit & branch.steps:
-                    continue
-                seen_ids.add(step.author_id)
+                # An author's later step from that base follows its first, so the mean has at most the first's weight.
+                weight = step.applied_weight or step.weight
+                weight = min(weight, first_weights.setdefault(step.author_id, weight))
                 if step.announcement is None or step.announcement not in base.announcements:
                     continue
                 if step.announcement.client in weights:
                     continue
-                weight = step.applied_weight or step.weight
                 # Its author had not seen the first block, which had not seen its weight. See docs/guarantees.md.
                 if not base.first_blocks & (block.bit | step.known_blocks[self._index]):
                     weight = min(weight, step.announcement.weight)
