@@ -100,3 +100,19 @@ So on these cores 0.5 already kept pace with 24 trainers. In the runs with 2 Mbi
 - In the simulator, when 95% of 200 trainers go silent within 12 rounds, the p99 latency is 16 rounds, where 6.8 was recorded before. It is one run, and has [two causes](bugs/H800-survivors-split-by-speed.md).
 - A trainer with 5M parameters wrote 16 to 22 MB a step, with its start.
 - **Wrong guess.** We first read 0.6 s for the owner. That maximum left out the peers that were later paused, and so the owner.
+
+## The cost of hiding late steps
+
+598c397c keeps [a batch in reserve](bugs/H544-dropped-last-steps.md), forms [sums of 9](bugs/P821-sum-of-seven.md), and saves announcements. It ran alternately with 5d7e3ba0, three times each, on one machine of 32 cores:
+380 real trainers with 32,768 parameters, a tenth of them slow, 14 rounds of 4 s, and no outage. Every run's model agreed with its receipts. The ranges are over rounds 2 to 12 of all runs.
+
+| | 5d7e3ba0 | 598c397c |
+|---|---|---|
+| A fast peer's steps in rounds 0 to 13, in each run | 13.8, 14.0, 13.7 | 14.0, 14.0, 13.5 |
+| Latency in rounds, p50 | 0.86 to 0.99 | 0.88 to 1.13 |
+| p99 | 1.04 to 1.38 | 1.11 to 1.87; 3.1 in one last round |
+| The model's move, in steps | 12.74, 13.36, 13.42 | 13.09, 13.36, 13.13 |
+| GB sent by all | 1.19, 1.18, 1.19 | 1.27, 1.18, 1.19 |
+| CPU seconds of the machine | 1,071, 925, 951 | 1,000, 1,046, 986 |
+
+The reserve is 3% of these trainers, and so sets the p99. 20,000 were not run again.

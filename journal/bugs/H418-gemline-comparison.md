@@ -17,6 +17,17 @@
 **The loss.** The median of each new run is worse than both old ones. For seed 2 it is 2% worse, and 5% in the run with the most contention. The cause is not traced.
 The [divisor's costs](../divisor.md#cost) under churn would explain a part, and the former rule's overshoot may have helped the old runs.
 
+**With block drafts, an alternating comparison shows no loss.** The same command ran alternately on ab2b2f82 and 5d7e3ba0. That machine was slower: 0.5 no longer kept pace, and both are further from FedAvg than above.
+
+| Seed | Median / worst with ab2b2f82 | With 5d7e3ba0 | Updates a round | MB sent an update | Exposed steps | Seconds that the cores waited for their host |
+|---|---|---|---|---|---|---|
+| 1 | 1.218 / 1.298 | 1.099 / 1.132 | 0.53; 0.87 | 6.9; 5.7 | 2; 0 | 2,571; 1,958 |
+| 2 | 1.082 / 1.183 | 1.047 / 1.068 | 0.83; 1.00 | 5.8; 5.8 | 9; 1 | 181; 42 |
+| 3 | 1.085 / 1.106 | 1.054 / 1.081 | 0.80; 0.97 | 6.0; 5.7 | 12; 0 | 132; 4 |
+
+Each run of 5d7e3ba0 had less contention than the one before it, so a part of its gain may be the machine's. Its two runs at full pace are still 1 to 3% above the two best of 0.5.
+The example's churn makes a phone leave before another joins, so the swarm then has 31 members, which probably explains the one exposed step.
+
 **A paired comparison finds no loss.** The example draws its batches without a seed, and its faults hit trainers whose weights span 50 times, so two runs of one commit differ.
 In the simulator, 16 real trainers trained the demo's model on the same text for 30 rounds, two of them 10 times slower. Both commits had the same batches, faults and times. Each cell has three seeds.
 
