@@ -25,7 +25,7 @@ It takes two first branches with incompatible origins, of which the winner has r
 
 **Still open.** A peer downloads some stripes of a trained swarm, loses it, opens the others from a model of its own, and outranks that swarm by training. The swarm's steps then remain in the downloaded stripes, with inexact scales.
 No rule can make them whole or absent. They cannot be removed from those stripes, which have only sums. In the others, they are deltas on another network, and their authors have dropped them as final.
-The peer cannot refuse to train either, since it cannot tell this from a swarm that has trained only those stripes, where it must go on.
+The peer cannot refuse to train either, since it cannot tell this from a swarm that has trained only those stripes, where it must go on. A dedicated seed can tell it, and it then waits ([W990](W990-partial-download-of-a-sleeping-swarm.md)).
 
 **Test.** `tests/protocol/test_origins.py`. The open case is expected to fail.
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from pushsum.accounts.manifest import Manifest
-from pushsum.accounts.origins import BranchOrigin, are_compatible, subtract_labels
+from pushsum.accounts.origins import BranchOrigin, OriginClaim, are_compatible, subtract_labels
 from pushsum.accounts.parts import Part
 from pushsum.accounts.records import BranchInstalled
 from pushsum.accounts.sums import encode_values
@@ -216,6 +216,12 @@ def test_a_first_step_counts_in_all_stripes_or_in_none_if_both_origins_have_one_
     swarm.network.heal()
     swarm.run_rounds(40)
     assert swarm.devices["a"].get_receipt(update_id).scale in (0, 2)
+
+
+@expect_failure("H991: the order of origins is not transitive")
+def test_one_of_three_origins_outranks_both_others():
+    claims = [OriginClaim((), (label, 0), 0, step_count, 8) for label, step_count in enumerate((2, 4, 6))]
+    assert any(all(claim.outranks(other) for other in claims if other is not claim) for claim in claims)
 
 
 @expect_failure("W283: the average of two initializations is no trained model, so one side's steps are dropped")

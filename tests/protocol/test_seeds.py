@@ -5,6 +5,7 @@ import pytest
 from pushsum.core.audit import JOIN_REPORT_SERIALIZER
 from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.wire.messages import AuditRequest
+from pushsum.wire.messages.catch_up import CatchUpRequest
 from pushsum.wire.messages.reports import JoinList, JoinsRequest
 from tests.protocol.faults import find_body, record_messages
 from tests.protocol.support import (
@@ -182,6 +183,35 @@ def test_new_phones_do_not_dilute_the_plain_updates_of_a_sleeping_swarm(joined_v
     for name in "xy":
         add_phone(swarm, name, joined_value)
     swarm.run_rounds(20)
+    for name in old_names:
+        swarm.devices[name].start()
+    swarm.run_rounds(40)
+    assert_converges_to(swarm, 8.0)
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+def test_new_phones_with_one_stripe_of_a_sleeping_swarm_wait_for_the_other(mixing):
+    def drop_second_stripe(sender, receiver, message):
+        body = find_body(message)
+        return None if sender in "xy" and isinstance(body, CatchUpRequest) and body.stripe_index else message
+
+    swarm, old_names = create_seeded_swarm(["home"] * 2, min_cohort_count=1, mixing=mixing), ["phone0", "phone1"]
+    for _ in range(5):
+        for name in old_names:
+            submit_update(swarm, name, 1.0, as_step=True)
+        swarm.run_rounds(8)
+    submit_update(swarm, "phone0", 4.0)
+    assert_converges_to(swarm, 8.0)
+    swarm.network.intercept = drop_second_stripe
+    for name in "xy":
+        add_phone(swarm, name, -50.0)
+    swarm.run_rounds(3)
+    for name in old_names:
+        swarm.devices[name].stop()
+    swarm.network.intercept = None
+    swarm.run_rounds(20)
+    assert [bool(each.branches) for each in swarm.devices["x"].state.replica.progress] == [True, False]
+    assert not get_node(swarm, "x").is_current
     for name in old_names:
         swarm.devices[name].start()
     swarm.run_rounds(40)

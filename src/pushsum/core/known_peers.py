@@ -42,7 +42,8 @@ class KnownPeers:
     @property
     def stage(self) -> Stage:
         state = self._writer.state
-        if any(each.block_count >= _MIN_TRAINED_BLOCK_COUNT for each in state.replica.progress):
+        block_counts = [each.block_count for each in state.replica.progress]
+        if all(block_counts) and max(block_counts) >= _MIN_TRAINED_BLOCK_COUNT:
             return Stage.TRAINED
         return Stage.JOINED if state.pending_join is None else Stage.NEW
 

@@ -314,7 +314,11 @@ class ShareNode:
         """After a restart, new peers can reach each other before any seed, and must still await the trained model."""
         referrals = self.overlay.membership.referrals
         has_trained = referrals.swarm_stage is Stage.TRAINED
-        if has_trained != self.state.has_swarm_trained and referrals.has_answer and not self.engine.has_trained:
+        if has_trained == self.state.has_swarm_trained or not referrals.has_answer:
+            return
+        # The wait begins only in a peer without any branch, and lasts until every stripe has one.
+        has_branches = [bool(each.branches) for each in self.state.replica.progress]
+        if not (any(has_branches) if has_trained else all(has_branches)):
             self.writer.write_record(SwarmTrainingStated(has_trained), sync=True)
 
     def _save_first_mix(self) -> None:

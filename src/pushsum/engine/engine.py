@@ -497,7 +497,7 @@ class Engine:
         has_stalled = self._pace.is_throttled or any(each.ownership.has_stalled for each in self._stripes)
         member_count = context.state.join_totals.member_count
         # A later generation has one model, from which every branch starts.
-        awaits_model = has_swarm_trained and not (self.has_trained or context.state.generation_number)
+        awaits_model = has_swarm_trained and not context.state.generation_number
         rank_fraction, digest = self._offers.rank_fraction, self._model_digest
         situation = Situation(
             capability, is_alone, member_count, owned_indexes, rank_fraction, has_stalled, awaits_model, digest

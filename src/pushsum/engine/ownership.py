@@ -77,8 +77,8 @@ class Situation:
     rank_fraction: float
     # Whether any stripe has `Ownership.has_stalled`.
     has_stalled: bool = False
-    # Whether the swarm has trained, and this peer has none of that. A first branch would mix its own model into it.
-    # A joined model would count only with its weight, and dilute that swarm's plain updates.
+    # Whether each stripe without a branch must wait for that of the trained swarm. A first branch would mix this peer's
+    # model into it. A joined model would count only with its weight, and dilute that swarm's plain updates.
     awaits_model: bool = False
     # `Profile.model_digest`.
     model_digest: int = 0
@@ -121,7 +121,7 @@ class Ownership:
         self.term: Term | None = None
         self._deputy = Deputy(context, neighbors)
         self._ownerless_since: float | None = None
-        # The last `Situation.awaits_model`.
+        # The last `Situation.awaits_model`, unless this stripe had a branch.
         self._awaits_model = False
         # The replica's number of step blocks, and the time of the last new one or of the last step offer.
         self._step_block_count, self._trained_at = replica.progress.step_block_count, -math.inf
@@ -185,7 +185,7 @@ class Ownership:
 
     def advance(self, situation: Situation) -> list[Contact]:
         """Take every step that is possible. Return the holders that probably have the mass of a new block."""
-        self._awaits_model = situation.awaits_model
+        self._awaits_model = situation.awaits_model and not self._replica.progress.branches
         if self.term is not None and situation.capability > Capability.SLOW:
             self._cancel_late_transfer()
         self._finish_transfer(is_slow=situation.capability is Capability.SLOW)
@@ -358,7 +358,7 @@ class Ownership:
         reports = (each.report for each in self._neighbors.list_reporting())
         digests = [each.profile.model_digest for each in reports if each and each.profile.model_digest]
         is_common = 0 < len(digests) <= 2 * digests.count(situation.model_digest)
-        is_useful = (is_common or situation.member_count <= _MAX_FOUNDER_COUNT) and not situation.awaits_model
+        is_useful = (is_common or situation.member_count <= _MAX_FOUNDER_COUNT) and not self._awaits_model
         if entry is None or self._replica.accounts.total.manifest or not is_useful:
             self._write_block(account_id)
         else:
