@@ -201,6 +201,16 @@ def test_a_running_owner_keeps_its_id_beside_an_outdated_snapshot(seed):
     assert len(swarm.devices["b"].state.replica.accounts[0].by_id) == 1
 
 
+@expect_failure("H992: two conflicts 10 rounds apart count as one that lasts")
+def test_two_short_conflicts_do_not_make_a_peer_take_a_new_id():
+    swarm = create_swarm("ab", stripe_count=1)
+    peer_id = get_peer_id(swarm, "a")
+    for _ in range(2):
+        swarm.devices["a"].call(lambda core, now: core.node.engine.record_id_conflict())
+        swarm.run_rounds(10)
+    assert get_peer_id(swarm, "a") == peer_id
+
+
 def test_the_delayed_hello_of_a_stopped_run_does_not_make_its_restart_take_a_new_id():
     swarm, hellos = create_swarm("ab", stripe_count=1), []
     peer_id = get_peer_id(swarm, "a")
