@@ -8,7 +8,7 @@ from pushsum.engine.pace import Pace
 from pushsum.progress import step_author, step_writer
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.batches import MemberRequest
-from tests.protocol.faults import pause_at_first, record_messages
+from tests.protocol.faults import expect_failure, pause_at_first, record_messages
 from tests.protocol.support import (
     add_peer,
     are_published,
@@ -82,6 +82,12 @@ def test_a_loan_lasts_as_long_as_its_batch(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True, staleness_limit_rounds=6)
     assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
     assert (sum_counter(swarm, "overlapping_sums_refused"), sum_counter(swarm, "exposed_uploads")) == (0, 0)
+
+
+@expect_failure("H1000: a lent step is unpublished until the slow upload of its batch ends")
+def test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds(monkeypatch):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)
+    assert swarm.run_rounds(4, lambda: are_published(swarm, names))
 
 
 @pytest.mark.parametrize("fast_count", [2, 3, 8])
