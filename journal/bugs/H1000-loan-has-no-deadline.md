@@ -6,8 +6,8 @@
 
 | Case | Rounds until the first fast steps are published |
 |---|---|
-| The slow peer is late in their batch | 70, 73, and in two runs not by their ends, after 45 and 110 |
-| The same before that fix | 5.8 and 6.3 |
+| The slow peer is late in their batch | 67, 70, 73, 112, and in two runs not by their ends, after 45 and 110 |
+| The same before that fix | 5.8 to 8.0 in three runs |
 | It is paused in round 6 | 9.7 |
 | Its link is not limited | 1.2 |
 
