@@ -6,7 +6,7 @@ import pytest
 from pushsum.base.saved_clock import SavedClock
 from pushsum.overlay.clock import Clock
 from pushsum.settings import SwarmSettings
-from tests.protocol.faults import expect_failure, for_each_mixing, wait_for_phase
+from tests.protocol.faults import for_each_mixing, wait_for_phase
 from tests.protocol.scenarios import (
     assert_counts_once,
     install_settings,
@@ -99,7 +99,6 @@ def test_a_pending_step_waits_for_no_rounds_of_a_former_longer_period():
     assert swarm.devices["c"].get_status().mixed_update_index == 1
 
 
-@expect_failure("W933: the times at which steps were saved end with the engine")
 def test_a_step_that_is_pending_during_a_change_of_settings_counts_as_published():
     swarm = create_swarm("abc", workload=FixedWorkload({"w": np.zeros(8)}))
     swarm.run_rounds(5)

@@ -13,7 +13,6 @@ from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT
 from pushsum.accounts.step_remainder import can_move_remainder, is_remainder_overdue
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.device_limits import DeviceLimits
-from pushsum.base.limits import BoundedDict
 from pushsum.base.weights import to_float, to_units
 from pushsum.codec.fixed_point import Segments
 from pushsum.compression.rows import MIN_MODEL_SIZE
@@ -43,8 +42,6 @@ class Steps:
         self._joins = joins
         self._activity = activity
         self._min_label = min_label
-        # By update index, when this run has saved each step that has no outcome yet.
-        self._saved_times = BoundedDict[int, float](MAX_PENDING_STEP_COUNT)
 
     @property
     def origin_change_count(self) -> int:
@@ -187,7 +184,7 @@ class Steps:
                 is_zero=not peaks.any(),
             )
         self._activity.record_step(context, next_weight)
-        self._saved_times.put(update_index, context.clock.now)
+        self._activity.saved_times.put(update_index, context.clock.now)
         if state.peer_id == state.join_id and state.join_totals.member_count >= MIN_PRIVATE_MEMBER_COUNT:
             # No privacy rule of such a swarm counts trainers, so the others can wait for the block with this step.
             self._joins.mark_trainers(np.array([state.join_id], np.uint64))
@@ -199,7 +196,7 @@ class Steps:
 
     def record_outcome(self, update_index: int, *, is_published: bool) -> None:
         """Count the latency of a step that has left every stripe's log."""
-        if (saved_at := self._saved_times.pop(update_index, None)) is not None and is_published:
+        if (saved_at := self._activity.saved_times.pop(update_index, None)) is not None and is_published:
             latency_ms = round(1000 * (self._context.clock.now - saved_at))
             self._context.counters.update(steps_published=1, step_publish_milliseconds=latency_ms)
 

@@ -7,9 +7,10 @@ from dataclasses import dataclass, field, replace
 from pushsum.accounts.cohorts import NO_COHORT, AnnouncedStep, Cohort, StepBase, StepStart, find_first_cohort
 from pushsum.accounts.manifest import Manifest
 from pushsum.accounts.state import ReplicaState
-from pushsum.accounts.step_log import StepEntry
+from pushsum.accounts.step_log import MAX_PENDING_STEP_COUNT, StepEntry
 from pushsum.accounts.sums import Lane, SumHeader
 from pushsum.aggregation.offer_repeats import OfferRepeats, has_other_owner
+from pushsum.base.limits import BoundedDict
 from pushsum.base.weights import to_float
 from pushsum.overlay.clock import Clock
 from pushsum.progress.trainer_table import TrainerTable
@@ -45,6 +46,8 @@ class Activity:
     # The certificate's limit on the weight of an upload.
     max_weight_units: int | None = None
     starts: list[StepStart] = field(default_factory=list)
+    # By update index, when this run has saved each step that has no outcome yet.
+    saved_times: BoundedDict[int, float] = field(default_factory=lambda: BoundedDict(MAX_PENDING_STEP_COUNT))
     # By stripe index.
     first_offer_times: dict[int, float] = field(default_factory=dict)
     tables: dict[int, TrainerTable] = field(default_factory=dict)
