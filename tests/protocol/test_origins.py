@@ -224,6 +224,44 @@ def test_one_of_three_origins_outranks_both_others():
     assert any(all(claim.outranks(other) for other in claims if other is not claim) for claim in claims)
 
 
+def interrupt_partial_step(*, meets_new_side):
+    """Return a swarm in which "b" has one stripe of a step of "a", and has been partitioned from it for 40 rounds."""
+    swarm, _, _ = create_sides(1, 3)
+    drop_messages(swarm, OfferList)
+    submit_step(swarm, "a", 1.0)
+    swarm.run_rounds(3)
+    if sorted(each.step_count for each in swarm.devices["b"].state.replica.progress) != [2, 3]:
+        pytest.fail("the step must be published in exactly one stripe")
+    swarm.devices["a"].stop()
+    swarm.network.heal()
+    swarm.network.set_partition({"b"} if meets_new_side else set(OLD_NAMES))
+    swarm.devices["a"].start()
+    swarm.run_rounds(40)
+    return swarm
+
+
+@pytest.mark.parametrize(
+    "meets_new_side",
+    [False, pytest.param(True, marks=expect_failure("W1020: the author has dropped the other stripe"))],
+)
+def test_a_step_counts_in_all_stripes_or_in_none_if_its_origin_loses_and_then_wins(meets_new_side):
+    swarm = interrupt_partial_step(meets_new_side=meets_new_side)
+    train_peers(swarm, "b", 4, 0.0)
+    swarm.network.heal()
+    swarm.run_rounds(40)
+    values = swarm.devices["a"].get_estimate().tensors["w"]
+    # Without the step, all values are 2.
+    assert values == pytest.approx(2.0, rel=1e-3) or values.min() > 2.1
+
+
+def test_an_author_trains_on_after_the_origin_of_its_partial_step_has_lost():
+    swarm = interrupt_partial_step(meets_new_side=True)
+    [(_, update_id)] = train_peers(swarm, "a", 1)
+    swarm.run_rounds(20)
+    receipt = swarm.devices["a"].get_receipt(update_id)
+    assert receipt.is_final and receipt.scale > 0
+
+
 @expect_failure("W283: the average of two initializations is no trained model, so one side's steps are dropped")
 def test_final_steps_from_both_of_two_origins_keep_their_scales():
     swarm, old_steps, new_steps = create_sides(1, 1)
