@@ -31,7 +31,10 @@ The two seeds in pairs were traced later, on dbf65264. In 5500106, 12 peers reac
 | In a line, across one bridge | Not settled at the deadline | As above |
 | Network faults | Waits returned their update at 0.996. | Four joins counted in part, and every update had that factor against the first join: their weight stays in the divisor ([L347](L347-limits-of-destroyed-and-absent-disks.md)). All were 1 at the end. |
 | Absences | Six updates were read as 1.0026. | Probably the checker: with an adoption at 0.97 in place of 1, no coefficient exceeds 1.0003. All were 1 at the end. |
-| 20 peers | Waits returned their update at 0.973. | Not traced. Eleven updates had that factor while a join counted in part. All were 1 at the end. |
+| 20 peers | Waits returned their update at 0.973. | The checker; see below. |
+
+The 0.973 is a misread adoption, of weight 51. An adopted model nearly equals the estimate of its time, so its join barely changes the older markers. The checker took its coefficient for 0, and so omitted its weight from the divisor of all newer updates.
+With 0.94, which another join of that time had too, the updates of all four waits are 1 within 3e-4. The older markers confirm that the adoption counts: they are within 2.3e-5 of 1 with a coefficient near 1, and off by 1.4e-4 without it.
 
 **Eight later seeds in pairs** missed the deadline. On 5283255f, 33000283 and 33000684 pass, the second in 51 rounds. In the other six, one public peer is the only relay, and its link is full:
 
