@@ -53,3 +53,31 @@ def test_a_resized_window_keeps_the_values_that_were_handed_over(window_s, end_r
         swarm.devices["d"].hand_over(60, is_permanent=False)
     run_until_round(swarm, end_round_index + window_s / 5 + 2)
     assert read_windows(swarm, "a")[end_round_index].metrics["loss"].mean == pytest.approx(3, rel=1e-12)
+
+
+@pytest.mark.parametrize(
+    ("paused_name", "stopped_names"),
+    [
+        *((name, "") for name in "abc"),
+        pytest.param("b", "a", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1010")),
+    ],
+)
+def test_late_settings_do_not_repeat_the_values_of_a_stopped_peer(paused_name, stopped_names):
+    """W1010."""
+    swarm = create_fleet("abcd", metrics_window_s=400.0)
+    run_until_round(swarm, 41.5)
+    record_metric(swarm, "d", "loss", 5, 1000)
+    swarm.devices["d"].hand_over(60, is_permanent=False)
+    run_until_round(swarm, 44.5)
+    swarm.devices[paused_name].pause()
+    settings = dataclasses.replace(swarm.config.settings, metrics_window_s=80.0)
+    install_settings(swarm, "abc".replace(paused_name, ""), settings)
+    run_until_round(swarm, 58.5)
+    for name in stopped_names:
+        read_windows(swarm, "c")
+        swarm.devices[name].stop()
+    swarm.devices[paused_name].resume()
+    install_settings(swarm, paused_name, settings)
+    run_until_round(swarm, 96)
+    windows = read_windows(swarm, "c").values()
+    assert [each.metrics["loss"].example_count for each in windows if "loss" in each.metrics] == [1000]

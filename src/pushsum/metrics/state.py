@@ -13,6 +13,7 @@ from fractions import Fraction
 
 from pushsum.accounts.manifest import Manifest
 from pushsum.base.contacts import Contact
+from pushsum.base.limits import BoundedDict
 from pushsum.metrics.history import MetricsHistory
 from pushsum.metrics.recorder import MetricRecorder
 from pushsum.metrics.results import FleetMetrics
@@ -80,6 +81,8 @@ class MetricsState:
         self.entries: dict[int, Entry] = {}
         self.sums: dict[int, dict[Manifest, HeldSum]] = {}
         self.active_end_rounds: set[int] = set()
+        # The `end_round_index` under which this peer holds, or has held, each sum of a stopped peer.
+        self._stop_end_rounds = BoundedDict[Manifest, int](_MAX_HELD_SUM_COUNT)
         # The negative of what the open window has given as cover.
         self._open_corrections: dict[str, MetricTotal] = {}
         self._counters = counters
@@ -127,6 +130,7 @@ class MetricsState:
         for held in [each for sums in self.sums.values() for each in sums.values()]:
             if self._has_other_open_end(held.content):
                 del self.sums[held.content.end_round_index][held.content.manifest]
+                self._stop_end_rounds.pop(held.content.manifest, None)
                 self.hold_sum(held.content)
 
     def begin_stop(self, timeout_s: float = math.inf) -> None:
@@ -153,7 +157,12 @@ class MetricsState:
         if self._has_other_open_end(content):
             rounds = self.schedule.get_open_rounds()
             content = replace(content, end_round_index=rounds.stop, round_count=len(rounds))
+        # Two holders that get new settings in different windows give their copies different ends.
+        if self._stop_end_rounds.get(content.manifest, content.end_round_index) != content.end_round_index:
+            return
         if not self._is_over(content.end_round_index) and sum(map(len, self.sums.values())) < _MAX_HELD_SUM_COUNT:
+            if not content.census.peer_count:
+                self._stop_end_rounds.put(content.manifest, content.end_round_index)
             self.sums.setdefault(content.end_round_index, {})[content.manifest] = HeldSum(content, None, needs_copy)
             if content.totals and content.end_round_index <= self._clock.swarm_round:
                 self.activate_window(content.end_round_index)
