@@ -47,9 +47,8 @@ def test_only_the_slow_links_are_leaves_until_they_are_fast_again():
         run.run_rounds(1)
         assert set(list_leaves(swarm)) <= set(slow_names)
     assert list_leaves(swarm) == slow_names
-    # The trainers save their steps together, so at any rate between 7/8 and 1, 8 rounds can have only 7 steps of each.
     rates = [measure_step_rate(run, swarm.devices.keys() - slow_names, 8) for _ in range(4)]
-    assert rates[0] >= 7 / 8 and np.mean(rates) >= 0.9
+    assert rates[0] >= 0.9 and np.mean(rates) >= 0.9
     for name in slow_names:
         set_link(swarm, name, 1)
     run.run_rounds(4)
