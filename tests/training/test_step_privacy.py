@@ -63,9 +63,12 @@ def test_no_step_is_exposed_between_the_bursts_of_budgets(create_fleet, phone_co
     assert_no_step_is_exposed(fleet)
 
 
-def test_progress_behind_a_step_that_waits_for_a_batch_stays_local_and_is_not_lost(create_fleet):
+@pytest.mark.parametrize("have_others_withdrawn", [True, False])
+def test_progress_behind_a_step_that_waits_for_a_batch_stays_local_and_is_not_lost(create_fleet, have_others_withdrawn):
     fleet = create_fleet(phone_count=32)
     register_trainers(fleet)
+    for name in fleet.names[1:] * have_others_withdrawn:
+        fleet.phones[name].trainer.close()
     fleet.suspend_peers(*fleet.names[1:])
     phone = fleet.start_phone("phone0")
     phone.take_steps(1 + 3 * STALENESS_LIMIT_ROUNDS, 0.1)
@@ -82,7 +85,9 @@ def test_progress_behind_a_step_that_waits_for_a_batch_stays_local_and_is_not_lo
     join_threads(fleet.swarm, [thread])
     assert not phone.trainer.counters["stale_updates"]
     # The first step, and the mean of the deferred ones, each in cohorts that are padded to `min_cohort_count`.
-    assert fleet.get_estimate() == pytest.approx(2 * 0.1 / fleet.swarm.config.settings.min_cohort_count, rel=0.02)
+    # A peer's suspend withdraws no announcement, so all 32 may otherwise still save a step from that base.
+    divisor = fleet.swarm.config.settings.min_cohort_count if have_others_withdrawn else 32
+    assert fleet.get_estimate() == pytest.approx(2 * 0.1 / divisor, rel=0.02)
     assert_no_step_is_exposed(fleet)
 
 
