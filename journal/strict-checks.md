@@ -105,5 +105,8 @@ A review by a language model listed these after the core was replaced.
 In one of them, with no spare members, its batch of three failed in every round while three other peers published; that was not traced further. Three more seeds left with an update that was not final, for which `leave` waits by design.
 
 **A step rate over too few rounds.** `test_only_the_slow_links_are_leaves_until_they_are_fast_again` required 0.9 steps a round of ten fast trainers in 8 rounds, and read 0.875 on fbf087ba. Their rate over 32 rounds was 0.92.
-They save together, so 8 rounds have 7 or 8 steps of each. The test now requires 0.9 over 32 rounds, and 7 steps in the first 8. The rate was 1.00 in two seeds before [slow steps got lenders](bugs/P711-dropped-step-is-exposed.md), and 0.93 to 1.00 in five on 33703ea7.
+They save together, so 8 rounds have 7 or 8 steps of each. A replacement allowed 7 steps in the first 8 rounds, which a second language model found weaker. The first assertion passes again, so the test has it, and also requires 0.9 over 32 rounds. The rate was 1.00 in two seeds before [slow steps got lenders](bugs/P711-dropped-step-is-exposed.md), and 0.93 to 1.00 in five on 33703ea7.
 In the one run that was traced, seven trainers had drifted 0.6 rounds from the other three, and waited for them to fill a batch.
+
+**A divisor that relied on forgotten announcements.** `test_progress_behind_a_step_that_waits_for_a_batch_stays_local_and_is_not_lost` suspends the peers of 31 trainers, and expected the minimum cohort of 16.
+Since [W961](bugs/W912-all-trainers-restart.md), their open announcements survive that, and the divisor is 32. The test now expects 16 if the trainers have closed, and 32 otherwise.

@@ -27,6 +27,7 @@ In the table, another peer's update takes a weight to 1.5, the optimizer alone l
 | TRAC of `pytorch-optimizer` | 2.05 | 1.5 |
 
 `test_a_parameter_free_optimizer_changes_no_remote_update_and_repeats_no_step` has optimizers with the same state. The cost is TRAC's offset, from which it tunes its scale, after each such load.
+A tester found that it also resets when the model and the optimizer resume together, which was right before: toward a target of 2, a weight reached 2.078 in place of 1.774. That is not fixed, and has no test.
 
 **What remains.** In PyTorch, the origin of any other optimizer keeps its offset, and so does that of a release of these with other names.
 `test_an_unknown_origin_that_is_restored_alone_follows_the_weights` is an expected failure.
