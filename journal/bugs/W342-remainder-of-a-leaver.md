@@ -31,3 +31,5 @@ That is untried. It needs a field in every row of the map of joins, and a receiv
 `tests/protocol/test_open_limits.py` loses confirmations, and has the open case. On real processes, a leaver that was killed before the confirmations left an error of 2.5e-2 after a 250-fold shrink, and now 1.2e-4.
 
 **Cost.** One kind of call and three of record. A leaver writes each share twice. A leaver that has rounded anything sends two shares of 8 bits a value, for which a budget keeps 2.1 more bytes a parameter in reserve. One with a single neighbor gives it both, and counts that in `exposed_uploads`; with `hold` it waits.
+
+**A late leave.** On 5bdc1c2c, the fault seed 34001171 is still leaving after 14 rounds of 0.5 s, since one of its two neighbors is silent and too few have saved its shares. It is not traced further.
