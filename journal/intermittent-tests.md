@@ -31,3 +31,7 @@ It took 12.3 minutes, with three test suites in sequence.
 | pip installs only torch, and uv the rest, with the same versions | 376 s with the linter, at a load average of 70 | 30 s, at one of 50 |
 
 In that run, the job with the locked versions stopped before its tests, and a failing search of 150 seeds prolonged the other two.
+
+**A true warning in a budget test.** `test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that` failed in one of nine jobs, with the warning that its step waits for a masked batch.
+Since [P820](bugs/P820-first-steps-with-a-budget.md), its first step waits 10 rounds for further members. With rounds of 50 ms, a stall of 5 rounds in that time ends `mix_timeout_rounds`; we inferred that stall, and 36 repetitions passed.
+The test is about dormancy, so it switches that wait off, and keeps all its assertions.

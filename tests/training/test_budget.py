@@ -11,6 +11,7 @@ import pytest
 
 from pushsum import Budget, Client, Trainer, TrainerSettings
 from pushsum.cluster import Cluster
+from pushsum.progress import step_author
 from pushsum.training.checkpoint import decode_checkpoint
 from tests.peer.support import TIMEOUT_S, wait_until
 
@@ -44,7 +45,9 @@ def assert_peer_suspends(trainer):
     assert is_handed_over == (not checkpoint.deferred_progress)
 
 
-def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_trainer, caplog):
+def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_trainer, caplog, monkeypatch):
+    # The wait for further members outlasts `mix_timeout_rounds`, so a stall of the host during it is a true warning.
+    monkeypatch.setattr(step_author, "_GROWTH_WAIT_ROUNDS", 0)
     host, model = join_trainer(create_model(), trainer_class=Trainer), create_model()
     budget = Budget(duration_s=1e6, network_bytes=1e7)
     trainer = join_trainer(model, trainer_class=Trainer, seed=host, settings=SETTINGS, budget=budget)
