@@ -1,4 +1,4 @@
-# W911: new peers diluted the plain updates of a sleeping, trained swarm (fixed with dedicated seeds)
+# W911: new peers diluted the plain updates of a sleeping, trained swarm (narrowed)
 
 **Found by.** A tester (a language model), on real processes, with default settings and no fault. 0.5 has it too.
 
@@ -12,5 +12,8 @@ After the first two returned, the final update counted half.
 **Cost.** Until a trained member returns, such peers are not current, their plain updates wait as their steps did, and `suspend` times out, as for a single newcomer.
 
 **Still open.** Without a dedicated seed, or before the fourth block of the branch, no newcomer knows of the training. Newcomers that reach only each other are then a side of a partition, with or without seeds ([W325](W325-join-without-seeds.md)).
+
+A second tester showed a case with dedicated seeds, on real processes in 5 runs of 5: a newcomer lists a waiting one beside the seed, and the seed answers 2 s late. The update then counted 0.2 instead of 0.5 in most stripes.
+Probably the newcomer settles the joins first, since waiting peers do not pass the seed's statement on. That is the fix left to try.
 
 **Test.** `test_new_phones_do_not_dilute_the_plain_updates_of_a_sleeping_swarm` in `tests/protocol/test_seeds.py`.

@@ -7,7 +7,7 @@ from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.wire.messages import AuditRequest
 from pushsum.wire.messages.catch_up import CatchUpRequest
 from pushsum.wire.messages.reports import JoinList, JoinsRequest
-from tests.protocol.faults import find_body, record_messages
+from tests.protocol.faults import expect_failure, find_body, record_messages
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -321,3 +321,26 @@ def test_a_current_peer_that_lacks_joins_lists_no_devices():
     assert count_devices() == 0
     swarm.network.intercept = None
     wait_until(swarm, lambda: count_devices() == 4)
+
+
+@expect_failure("W911: a new phone that reaches only a waiting one does not learn that the swarm has trained")
+def test_a_new_phone_that_meets_a_waiting_one_before_a_seed_dilutes_no_update():
+    swarm, old_names = create_seeded_swarm(["home"] * 2, min_cohort_count=1, stripe_count=8), ["phone0", "phone1"]
+    for _ in range(5):
+        for name in old_names:
+            submit_update(swarm, name, 1.0, as_step=True)
+        swarm.run_rounds(8)
+    submit_update(swarm, "phone0", 4.0)
+    assert_converges_to(swarm, 8.0)
+    for name in old_names:
+        swarm.devices[name].stop()
+    add_phone(swarm, "x", -50.0, nat_kind="none")
+    swarm.run_rounds(10)
+    for seed in swarm.seeds.values():
+        seed.stop()
+    add_phone(swarm, "y", -50.0, seeds=["x", *SEEDS], nat_kind="none")
+    swarm.run_rounds(10)
+    for device in (*swarm.seeds.values(), *(swarm.devices[name] for name in old_names)):
+        device.start()
+    swarm.run_rounds(40)
+    assert_converges_to(swarm, 8.0)
