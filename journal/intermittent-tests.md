@@ -33,5 +33,5 @@ It took 12.3 minutes, with three test suites in sequence.
 In that run, the job with the locked versions stopped before its tests, and a failing search of 150 seeds prolonged the other two.
 
 **A true warning in a budget test.** `test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that` failed in one of nine jobs, with the warning that its step waits for a masked batch.
-Since [P820](bugs/P820-first-steps-with-a-budget.md), its first step waits 10 rounds for further members. With rounds of 50 ms, a stall of 5 rounds in that time ends `mix_timeout_rounds`; we inferred that stall, and 36 repetitions passed.
-The test is about dormancy, so it switches that wait off, and keeps all its assertions.
+Its first step waits for about 16 rounds of 50 ms, and a stall of the process for 0.3 s in that time ends `mix_timeout_rounds`, in 3 runs of 3. The test is about dormancy, so it now lifts that timeout, and keeps all its assertions.
+We first blamed [the wait for further members](bugs/P820-first-steps-with-a-budget.md), but a second language model measured the same 16 rounds without it. That delay is not traced.

@@ -11,7 +11,6 @@ import pytest
 
 from pushsum import Budget, Client, Trainer, TrainerSettings
 from pushsum.cluster import Cluster
-from pushsum.progress import step_author
 from pushsum.training.checkpoint import decode_checkpoint
 from tests.peer.support import TIMEOUT_S, wait_until
 
@@ -45,12 +44,12 @@ def assert_peer_suspends(trainer):
     assert is_handed_over == (not checkpoint.deferred_progress)
 
 
-def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_trainer, caplog, monkeypatch):
-    # The wait for further members outlasts `mix_timeout_rounds`, so a stall of the host during it is a true warning.
-    monkeypatch.setattr(step_author, "_GROWTH_WAIT_ROUNDS", 0)
+def test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that(join_trainer, caplog):
     host, model = join_trainer(create_model(), trainer_class=Trainer), create_model()
     budget = Budget(duration_s=1e6, network_bytes=1e7)
-    trainer = join_trainer(model, trainer_class=Trainer, seed=host, settings=SETTINGS, budget=budget)
+    # Otherwise a stall of the process for 250 ms while the first step waits causes a true warning.
+    settings = dataclasses.replace(SETTINGS, mix_timeout_rounds=1e6)
+    trainer = join_trainer(model, trainer_class=Trainer, seed=host, settings=settings, budget=budget)
     thread = threading.Thread(target=train_until_interrupted, args=(trainer, model, 1), daemon=True)
     thread.start()
     wait_until(lambda: trainer.peer.get_status().phase == "dormant" and not trainer.mixed_estimate.is_current)
