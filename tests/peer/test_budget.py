@@ -387,6 +387,20 @@ def test_a_peer_opens_dormant_if_its_disk_budget_cannot_pay_for_sealing_its_upda
     wait_until(lambda: has_converged(peer, create_tensors(0)["w"] + create_tensors(1)["w"]))
 
 
+def test_a_checkpoint_that_does_not_fit_the_disk_budget_never_stops_the_peer(open_peer):
+    budget = Budget(duration_s=NIGHT_S, disk_bytes=MIN_DISK_BYTES)
+    peer = open_peer("phone", model=create_tensors(0), budget=budget)
+    checkpoint, rng = None, random.Random(0)
+    for size_bytes in (100_000, 10_000, 1000):
+        with pytest.raises(BudgetError, match="too little remains of disk_bytes"):
+            while True:
+                peer.save_checkpoint(data := rng.randbytes(size_bytes))
+                checkpoint = data
+    assert peer.get_status().is_budget_spent and peer.get_checkpoint() == checkpoint
+    peer.close()
+    assert open_peer("phone", model=None, budget=budget).get_checkpoint() == checkpoint
+
+
 def test_requests_to_other_peers_cannot_exceed_the_download_limit(open_peer, monkeypatch):
     monkeypatch.setattr(BudgetSchedule, "update_throttle", lambda *_: Throttle.NONE)
     other = open_peer("other", model=create_tensors(0))

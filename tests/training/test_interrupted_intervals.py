@@ -58,6 +58,26 @@ def test_deferred_progress_that_is_scaled_to_zero_saves_no_step(monkeypatch, swa
     assert read_trained_distance(swarm) == pytest.approx(1.25)
 
 
+def test_a_sole_member_saves_the_progress_behind_a_held_step(monkeypatch):
+    swarm = create_swarm("a", small_batch_policy="hold", min_aggregation_count=3)
+    phone = Phone(monkeypatch, swarm, "a")
+    phone.take_steps(1, 0.5)
+    phone.take_steps(2, 1.0)
+    assert phone.trainer.synchronize() and len(phone.updates) == 1
+    restart_peer(swarm, "a")
+    resumed = Phone(monkeypatch, swarm, "a")
+    assert resumed.trainer.step_count == 3 and resumed.model["w"] == pytest.approx(3)
+
+    for name in "bc":
+        add_peer(swarm, name)
+    swarm.run_rounds(5)
+    for name in "bc":
+        Phone(monkeypatch, swarm, name).take_steps(1, 0.5)
+    swarm.run_rounds(10)
+    assert resumed.trainer.synchronize()
+    assert [delta["w"] for delta, _ in resumed.updates] == [pytest.approx(1)]
+
+
 def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm):
     swarm.network.set_partition({"a"})
     restart_peer(swarm, "a")

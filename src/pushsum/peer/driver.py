@@ -64,6 +64,7 @@ from pushsum.peer.waits import (
 from pushsum.peer.worker import Worker
 from pushsum.results import Estimate, JoinReceipt, Receipt, Status
 from pushsum.settings import SwarmSettings
+from pushsum.storage.frames import MAX_FRAME_OVERHEAD
 from pushsum.storage.store import Store
 from pushsum.tensors.schema import TensorSchema
 from pushsum.wire.messages import get_max_message_size
@@ -218,7 +219,8 @@ class PeerDriver:
     async def save_checkpoint(self, data: bytes, *, session_number: int | None = None) -> None:
         def save(core: ShareCore, _: float) -> None:
             # A write beyond the limit would stop the peer.
-            if 2 * len(data) > self._store.max_bytes_written - self._store.counters["disk_bytes_written"]:
+            remaining_bytes = self._store.max_bytes_written - self._store.counters["disk_bytes_written"]
+            if 2 * (len(data) + MAX_FRAME_OVERHEAD) > remaining_bytes:
                 raise BudgetError(f"too little remains of disk_bytes to save a checkpoint of {len(data)} bytes")
             core.save_checkpoint(data, session_number)
 

@@ -207,7 +207,8 @@ class UpdateSaver:
     def defer_interval(self) -> None:
         """Count the training since the last call as one interval, if there was any."""
         monitor = self._monitor
-        if monitor.is_alone:
+        # With `hold`, a sole member's step stays unpublished too.
+        if monitor.is_alone and monitor.can_submit:
             return
         if self._deferral is None:
             self._deferral_id = secrets.token_hex(8)
