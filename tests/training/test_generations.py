@@ -1,19 +1,24 @@
 """The trainer follows a new generation and signed settings."""
 
+import contextlib
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from pushsum import (
+    Client,
     GenerationMismatchError,
+    Peer,
     PeerUnavailableError,
     Trainer,
     TrainerSettings,
     sign_generation,
     sign_settings,
 )
-from tests.peer.support import wait_until
+from pushsum.peer.config import PeerConfig
+from tests.peer.support import TIMEOUT_S, serve_in_thread, wait_until
 from tests.training.simulated_peer import Phone, assert_converges_to, create_swarm
 
 MODEL_VALUE = 7.0
@@ -64,6 +69,28 @@ def test_switch_between_the_last_status_and_the_submit_discards_the_step(swarm, 
     model["w"] += POISON
     assert not trainer.synchronize()
     assert model["w"].tolist() == trainer.peer.wait_for_estimate().tensors["w"].tolist() == [MODEL_VALUE] * 4
+
+
+@pytest.mark.parametrize(
+    "is_remote",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1212"))],
+)
+def test_suspend_returns_false_if_a_generation_drops_the_step_meanwhile(swarm_factory, tmp_path, is_remote):
+    swarm = swarm_factory(small_batch_policy="hold", staleness_limit_rounds=10_000)
+    options = {"model": (model := {"w": np.zeros(4)}), "listen": "127.0.0.1:0"}
+    with contextlib.ExitStack() as stack:
+        seed = stack.enter_context(Peer(tmp_path / "seed", credentials=swarm.enroll_device(), **options))
+        options |= {"credentials": swarm.enroll_device(), "seeds": [seed.address]}
+        if is_remote:
+            stack.enter_context(serve_in_thread(PeerConfig(tmp_path / "phone", **options), tmp_path / "api.sock"))
+        peer = Client(tmp_path / "api.sock") if is_remote else stack.enter_context(Peer(tmp_path / "phone", **options))
+        peer.wait_for_estimate()
+        trainer = Trainer(peer, model)
+        model["w"] += 1
+        result = stack.enter_context(ThreadPoolExecutor(1)).submit(trainer.suspend, TIMEOUT_S)
+        wait_until(lambda: peer.get_status().phase == "suspending")
+        seed.install_generation(sign_generation(swarm.directory, {"w": np.full(4, MODEL_VALUE)}))
+        assert trainer.counters["updates"] == 1 and not result.result()
 
 
 @pytest.mark.parametrize("uses_context_manager", [False, True])

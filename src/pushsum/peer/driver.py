@@ -104,7 +104,8 @@ class PeerDriver:
         self._is_handing_over = False
         # True until opening returns, if no earlier opening of the data directory has returned.
         self._is_new = False
-        # By update id, the last receipts when a suspend or a leave finished.
+        # By update id, the last receipts when a suspend or a leave finished. A step that a new generation has found
+        # unpublished has the scale 0 here.
         self.receipts_at_stop: dict[str, Receipt] = {}
 
     @classmethod
@@ -461,6 +462,9 @@ class PeerDriver:
                 return PENDING
             update_ids = itertools.islice(reversed(core.state.receipts.recent), _STOP_RECEIPT_COUNT)
             self.receipts_at_stop = {key: receipt for key in update_ids if (receipt := core.get_receipt(key))}
+            for key, receipt in self.receipts_at_stop.items():
+                if receipt.generation != core.state.generation_number and not receipt.is_scale_exact:
+                    self.receipts_at_stop[key] = dataclasses.replace(receipt, scale=0.0)
             return None
 
         def cancel(core: ShareCore, now: float) -> str:
