@@ -56,6 +56,16 @@ def test_deferred_progress_of_the_old_generation_is_not_resumed(monkeypatch):
     assert_converges_to(swarm, MODEL_VALUE)
 
 
+def test_suspend_returns_false_if_a_generation_has_replaced_the_progress(monkeypatch):
+    swarm = create_swarm("abc")
+    phone = Phone(monkeypatch, swarm, "c")
+    phone.model["w"] += 1
+    publish_model(swarm, "a")
+    swarm.run_rounds(5)
+    assert not phone.trainer.suspend(100) and not phone.updates
+    assert swarm.devices["a"].get_estimate().tensors["w"] == pytest.approx(MODEL_VALUE)
+
+
 def test_switch_between_the_last_status_and_the_submit_discards_the_step(swarm, join_trainer, monkeypatch):
     settings = TrainerSettings(max_step_ratio=np.inf)
     trainer = join_trainer(model := {"w": np.zeros(4)}, trainer_class=Trainer, settings=settings)

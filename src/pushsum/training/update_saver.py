@@ -149,6 +149,7 @@ class UpdateSaver:
             self.defer_interval()
             raise
         if self._follow_replaced_model():
+            self._counters["stale_updates"] += 1
             return False
         if monitor.can_submit:
             return self._submit_step()
