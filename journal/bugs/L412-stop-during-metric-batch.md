@@ -36,6 +36,17 @@ then had them. But in the 4 in which the sum had been passed on, they counted tw
 A copy must therefore count in the same window, under the same id, and no one peer may read it. Two neighbors could each keep a pad of such a copy, and add it to a later batch. That was not built. Nearly every stop would need it, and in a large fleet each
 copy needs a batch of its own, since one missing pad spoils the sum.
 
+**Runs that reported only 61 to 86% of their examples.** Repeats of that tester's runs, with 2 hosts and 8 phones as real processes and one count for each window, showed no further bug:
+
+| Faults | Reported of recorded examples | Where the rest went |
+|---|---|---|
+| None | 663 of 663 | |
+| Clean stops and restarts | 570 of 570 | |
+| New settings, also of the mixing mode | 523 of 523 | |
+| All phones stop cleanly, three times | 204 of 311 | All 107 were in nine windows in which only the 2 hosts recorded. A name needs 3 contributors, and each window had `has_omitted_names`. |
+| Pauses of several rounds, with new generations | 345 of 356 | 10 were in four windows that lacked a paused peer, about its own count in each. |
+| Stops, of which 11 were kills | 474 of 501 | Not traced by window. A peer records about 5 examples in a window, so that is half a window for each kill. |
+
 **Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch` and `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes` has the crash, and is expected to fail before the sum.
 
 **Cost.** The copy has 24 bytes for each peer of the fleet, once a window, between two peers and back. One call in a stop within 5 rounds of an upload, and up to 1.25 s of that stop's 2 s. A member that takes over 0.5 s longer than a stopping one waits for the next collection.

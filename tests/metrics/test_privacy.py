@@ -132,6 +132,17 @@ def test_a_stopping_peer_hides_each_name(name):
     assert stop_with_a_rare_name()[name] >= 3
 
 
+@pytest.mark.parametrize(("recording_names", "expected_count"), [("j", 1), (LARGE_FLEET, 2)])
+def test_only_a_hidden_value_is_handed_to_a_second_peer(recording_names, expected_count):
+    """P1160."""
+    swarm = create_fleet(LARGE_FLEET)
+    run_until_round(swarm, 7)
+    record_losses(swarm, recording_names)
+    messages = record_messages(swarm)
+    stop_peers(swarm, "j", "close")
+    assert sum(isinstance(each, MetricSumsRequest) for _, each in messages) == expected_count
+
+
 def test_phones_that_take_turns_count_in_their_own_window():
     """W950."""
     swarm = create_fleet(LARGE_FLEET)

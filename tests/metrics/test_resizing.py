@@ -57,10 +57,7 @@ def test_a_resized_window_keeps_the_values_that_were_handed_over(window_s, end_r
 
 @pytest.mark.parametrize(
     ("paused_name", "stopped_names"),
-    [
-        *((name, "") for name in "abc"),
-        pytest.param("b", "a", marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1010")),
-    ],
+    [*((name, "") for name in "abc"), ("b", "a")],
 )
 def test_late_settings_do_not_repeat_the_values_of_a_stopped_peer(paused_name, stopped_names):
     """W1010."""

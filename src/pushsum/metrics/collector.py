@@ -17,6 +17,7 @@ from pushsum.metrics.totals import (
     add_totals,
     build_window,
     decode_vector,
+    has_enough_contributors,
     hash_name,
     select_disjoint_sums,
     select_names,
@@ -104,14 +105,15 @@ class MetricCollector:
                 self._check_window(end_round, window)
 
     @property
-    def _min_contributor_count(self) -> int:
+    def min_contributor_count(self) -> int:
+        """The contributors that a name needs for a window to report it."""
         is_large = self._context.state.join_totals.member_count >= MIN_LARGE_FLEET_MEMBER_COUNT
         return MIN_CONTRIBUTOR_COUNT if is_large else 1
 
     def _check_window(self, end_round: int, window: _Window) -> None:
         """Collect the offers that do not count yet. If there are none and enough time has passed, finish."""
         clock, state = self._context.clock, self._state
-        sums, counted_ids = select_disjoint_sums(each.content for each in state.sums.get(end_round, {}).values())
+        sums, counted_ids = select_disjoint_sums(state.list_countable_sums(end_round))
         pending_ids = [
             key for key in window.offers if key not in counted_ids and window.attempt_counts[key] < _MAX_ATTEMPT_COUNT
         ]
@@ -125,7 +127,7 @@ class MetricCollector:
         elif clock.now < finish_at:
             window.check_at = min(window.check_at, finish_at)
         elif sums:
-            state.history.add_windows([build_window(sums, self._min_contributor_count)])
+            state.history.add_windows([build_window(sums, self.min_contributor_count)])
         clock.schedule(window.check_at)
 
     def _start_collection(self, end_round: int, pending: Sequence[_Offered], sums: Sequence[MetricSum]) -> _Running:
@@ -134,7 +136,7 @@ class MetricCollector:
         for each in sums:
             known = add_totals(known, {name: total for name, total in each.totals.items() if name in known})
         # A name with too few contributors would be omitted in the end, so it does not leave their devices.
-        min_count = self._min_contributor_count
+        min_count = self.min_contributor_count
         names = select_names(name for name, total in known.items() if len(total.contributor_ids) >= min_count)
         # Authors with the same names share batches, so that they hide each other's values.
         ordered = sorted(pending, key=lambda each: (sorted(each.names.intersection(names)), each.offer.position))
@@ -168,9 +170,7 @@ class MetricCollector:
         totals = add_totals(totals, {name: total for name, total in added.items() if name in totals})
         has_omitted_names = not added.keys() <= totals.keys()
         # A copy of a sum of fewer authors would expose their values to one more peer.
-        needs_copy = bool(totals) and all(
-            len(each.contributor_ids) >= MIN_CONTRIBUTOR_COUNT for each in totals.values()
-        )
+        needs_copy = bool(totals) and has_enough_contributors(totals, MIN_CONTRIBUTOR_COUNT)
         collected = MetricSum(end_round, window.round_count, manifest, census, totals, has_omitted_names)
         self._state.hold_sum(collected, needs_copy=needs_copy)
 

@@ -9,6 +9,7 @@ from itertools import islice
 
 from pushsum.base.contacts import Contact
 from pushsum.metrics.state import HANDED_OVER, HeldSum, MetricsState
+from pushsum.metrics.totals import has_enough_contributors
 from pushsum.roster.context import Context
 from pushsum.roster.neighbors import Neighbors
 from pushsum.roster.owners import OwnerRoute
@@ -73,8 +74,11 @@ class SumForwarder:
     def expects_reply(self) -> bool:
         return bool(self._calls) and not self._context.clock.is_due(self._sent_at + _RECEIVER_INTERVAL_S)
 
-    def hand_over_sums(self, sums: list[HeldSum], receivers: Sequence[Contact]) -> None:
-        """Send `sums` to the first `receivers` that have not been asked, unless an answer may be about to come."""
+    def hand_over_sums(self, sums: list[HeldSum], receivers: Sequence[Contact], min_contributor_count: int) -> None:
+        """Send `sums` to the first `receivers` that have not been asked, unless an answer may be about to come.
+
+        A sum in which a name has fewer than `min_contributor_count` contributors exposes them, so it goes to only one.
+        """
         clock = self._context.clock
         if self.expects_reply():
             return
@@ -82,6 +86,9 @@ class SumForwarder:
             self._asked_ids.add(contact.peer_id)
             self._send_sums(contact, sums, HANDED_OVER)
             clock.schedule(clock.now + _RECEIVER_INTERVAL_S)
+            sums = [each for each in sums if has_enough_contributors(each.content.totals, min_contributor_count)]
+            if not sums:
+                return
 
     def _send_sums(self, contact: Contact, sums: list[HeldSum], destination: int) -> None:
         self._sent_at = self._context.clock.now

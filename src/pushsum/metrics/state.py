@@ -154,6 +154,9 @@ class MetricsState:
 
     def hold_sum(self, content: MetricSum, *, needs_copy: bool = False) -> None:
         """Keep `content`, and forward it even if this peer has done so before, since it has come back."""
+        if content.last_round_index is None and not content.census.peer_count:
+            last_round = max(0, min(self._clock.swarm_round, content.end_round_index - 1))
+            content = replace(content, last_round_index=last_round)
         if self._has_other_open_end(content):
             rounds = self.schedule.get_open_rounds()
             content = replace(content, end_round_index=rounds.stop, round_count=len(rounds))
@@ -166,6 +169,12 @@ class MetricsState:
             self.sums.setdefault(content.end_round_index, {})[content.manifest] = HeldSum(content, None, needs_copy)
             if content.totals and content.end_round_index <= self._clock.swarm_round:
                 self.activate_window(content.end_round_index)
+
+    def list_countable_sums(self, end_round: int) -> list[MetricSum]:
+        """Return the sums of the window `end_round`, less those of which an earlier result may have counted a copy."""
+        previous_end_round = self.history.find_previous_end_round(end_round)
+        sums = (each.content for each in self.sums.get(end_round, {}).values())
+        return [each for each in sums if each.last_round_index is None or each.last_round_index >= previous_end_round]
 
     def create_manifest(self) -> Manifest:
         return Manifest.from_range(self._rng.getrandbits(63), 0, 1)

@@ -87,7 +87,8 @@ class MetricsStop:
         if sums := self._forwarder.list_unsent_sums(route):
             running = [each.contact for each in reporting if each.capability is not Capability.UNAVAILABLE]
             connected = [each.contact for each in context.connections if each.can_mix]
-            self._forwarder.hand_over_sums(sums, [*running, *connected, *self._list_contacts()])
+            min_count = self._collector.min_contributor_count if context.settings.upload_mode == "masked" else 0
+            self._forwarder.hand_over_sums(sums, [*running, *connected, *self._list_contacts()], min_count)
 
     def _has_work(self, route: OwnerRoute | None) -> bool:
         has_entries = self._has_open_entry() or bool(self._list_unsent_end_rounds())

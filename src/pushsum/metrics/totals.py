@@ -63,6 +63,10 @@ def add_totals(first: Mapping[str, MetricTotal], second: Mapping[str, MetricTota
     return totals
 
 
+def has_enough_contributors(totals: Mapping[str, MetricTotal], min_count: int) -> bool:
+    return all(len(each.contributor_ids) >= min_count for each in totals.values())
+
+
 def scale_totals(totals: Mapping[str, MetricTotal], factor: Fraction) -> dict[str, MetricTotal]:
     """Return `totals` with the same means, and example counts that are multiplied by `factor` and rounded."""
     scaled = {}

@@ -98,6 +98,8 @@ class MetricSum:
     census: Census = Census()
     totals: dict[str, MetricTotal] = field(default_factory=dict)
     has_omitted_names: bool = False
+    # For a sum without a `peer_count`, the last round of its values. New settings can change only the other two rounds.
+    last_round_index: RoundIndex | None = None
 
     def check_invariants(self) -> None:
         _check_names(list(self.totals))
