@@ -143,6 +143,22 @@ def test_a_seed_with_a_full_disk_applies_a_revocation_and_keeps_its_connections(
     assert "revoked" in run_command("audit", "--credentials", stolen_path, "--seed", address, exit_code=1)["message"]
 
 
+def test_a_seed_that_cannot_create_a_file_keeps_running_and_saves_the_stage_later(start_seed, open_phone, tmp_path):
+    """H1161."""
+    process, address = start_seed()
+    # The write fails as it does without a free inode.
+    (path := tmp_path / "seed" / "training.seen").mkdir()
+    first, _ = open_phone("first", address, 0.0), open_phone("second", address, 0.0)
+    first.wait_for_estimate()
+    for index in range(8):
+        receipt = first.submit_update({"w": np.ones(50_000)}, update_id=str(index), as_step=True)
+        first.wait_for_estimate(mixed_after=receipt)
+    assert "retries the write" in next(line for line in process.stderr if path.name in line)
+    path.rmdir()
+    wait_until(path.is_file)
+    assert process.poll() is None
+
+
 def test_queries_spend_a_budget_only_if_no_peer_without_one_answers(start_seed, open_phone, credentials_path):
     def read_swarm(seeds):
         options = {"credentials": credentials_path, "seeds": seeds}

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import os
 import random
 from collections.abc import AsyncIterator, Sequence
@@ -10,7 +11,7 @@ from pathlib import Path
 from typing import Any
 
 from pushsum.base.private_files import write_private_file
-from pushsum.errors import InvalidInputError, StorageError
+from pushsum.errors import InvalidInputError
 from pushsum.identity.credentials import AUTHORITY_FILE_NAME, load_credentials
 from pushsum.identity.document_store import DocumentStore
 from pushsum.network.transport import Transport
@@ -30,6 +31,7 @@ from pushsum.wire.messages import MAX_SCALAR_MESSAGE_SIZE_BYTES
 from pushsum.wire.messages.connection import Stage
 
 _STAGE_FILE_NAMES = {Stage.JOINED: "member.seen", Stage.TRAINED: "training.seen"}
+_logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,13 +110,20 @@ class _SeedLoop(BatchLoop):
 class _SeedStore:
     def __init__(self, data_directory: Path) -> None:
         self._paths = {stage: data_directory.absolute() / name for stage, name in _STAGE_FILE_NAMES.items()}
+        self._unsaved_stage: Stage | None = None
 
     def read_stage(self) -> Stage:
         return max((stage for stage, path in self._paths.items() if path.exists()), default=Stage.NEW)
 
     def save(self, effects: Effects[Stage], state: None) -> None:
-        for stage in effects.records:
-            try:
-                write_private_file(self._paths[stage], [], overwrite=True)
-            except InvalidInputError as error:
-                raise StorageError(str(error)) from error
+        """Retry a failed write in each later call. A seed that stopped instead would forget the stage."""
+        if (stage := max(effects.records, default=self._unsaved_stage)) is None:
+            return
+        try:
+            write_private_file(self._paths[stage], [], overwrite=True)
+        except InvalidInputError as error:
+            if effects.records:
+                _logger.error("%s; the seed keeps running, and retries the write", error)
+            self._unsaved_stage = stage
+        else:
+            self._unsaved_stage = None
