@@ -11,6 +11,7 @@ import pushsum
 from pushsum.cli.main import main
 from pushsum.reports.watch_directory import Sample, WatchDirectory
 from pushsum.reports.watch_page import write_watch_page
+from pushsum.reports.watcher import Watcher
 from pushsum.tensors.safetensors_io import read_safetensors
 from tests.metrics.support import MARKUP_NAMES, create_fleet_metrics
 
@@ -73,6 +74,21 @@ def test_only_a_lower_loss_replaces_the_best_checkpoint(
     assert read_safetensors(directory / "best.safetensors")["w"].tolist() == [4] * 4
     assert (directory / "best-generation-0.safetensors").read_bytes() == best_data
     assert peer.get_status().member_count == 1
+
+
+def test_a_device_that_alternates_steps_and_plain_updates_is_active_after_each(swarm, tmp_path):
+    """W1162. After a restart, the labels of plain updates are far above those of steps."""
+    options = {"credentials": swarm.enroll_device(), "listen": "127.0.0.1:0", "model": {"w": np.ones(4)}}
+    pushsum.Peer(tmp_path / "data", **options).close()
+    with pushsum.Peer(tmp_path / "data", **options) as peer:
+        directory = WatchDirectory(tmp_path, "swarm", FUNCTION_NAME)
+        watcher = Watcher(directory, compute_loss, options["credentials"], [peer.address], 30)
+        watcher.take_sample()
+        for index, as_step in enumerate([False, True, True, False, True]):
+            peer.wait_for_estimate(
+                mixed_after=peer.submit_update(options["model"], update_id=str(index), as_step=as_step)
+            )
+            assert [watcher.take_sample().training_count for _ in range(2)] == [1, 0]
 
 
 def test_a_watcher_serves_gauges_and_outlives_the_swarm(peer, list_arguments, start_command, run_command):

@@ -36,8 +36,10 @@ class DeviceReport:
     step_weight: float
     has_left: bool
     is_revoked: bool
-    # The end of its published labels in this generation, or 0. It grows with each published update or step.
+    # The end of its published labels in this generation, or 0.
     label_stop: int
+    # Plain updates and steps have separate labels. This is the lesser of their two ends, and `label_stop` the greater.
+    min_label_stop: int = 0
 
 
 @dataclass(frozen=True, slots=True)

@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from pushsum.accounts.labels import to_clock_label
-from pushsum.accounts.manifest import view_rows
+from pushsum.accounts.manifest import Manifest, view_rows
 from pushsum.base.contacts import ContactReport, format_peer_id
 from pushsum.base.weights import to_float
 from pushsum.core.audit import DeviceReport, JoinReport, build_join_report
@@ -41,11 +41,10 @@ def build_running_report(node: ShareNode) -> JoinReport:
 
 def list_devices(node: ShareNode) -> tuple[DeviceReport, ...]:
     replica = node.state.replica
-    manifests = {each.total.manifest for each in replica.accounts} | {each.manifest for each in replica.progress}
-    label_stops: dict[int, int] = {}
-    for manifest in manifests:
-        for author_id, _, stop in view_rows(manifest.data).tolist():
-            label_stops[author_id] = max(to_clock_label(stop), label_stops.get(author_id, 0))
+    stops_by_kind = [
+        _find_label_stops({each.total.manifest for each in replica.accounts}),
+        _find_label_stops({each.manifest for each in replica.progress}),
+    ]
     return tuple(
         DeviceReport(
             format_peer_id(join_id),
@@ -55,10 +54,19 @@ def list_devices(node: ShareNode) -> tuple[DeviceReport, ...]:
             join.has_left,
             node.documents.is_name_revoked(join.name),
             # The labels of a later id start at 1.
-            max(label_stops.get(join_id, 0), label_stops.get(join.peer_id, 0) - 1),
+            *sorted((max(each.get(join_id, 0), each.get(join.peer_id, 0) - 1) for each in stops_by_kind), reverse=True),
         )
         for join_id, join in replica.joins.items()
     )
+
+
+def _find_label_stops(manifests: set[Manifest]) -> dict[int, int]:
+    """Return the end of each author's labels in `manifests`, as a clock label."""
+    label_stops: dict[int, int] = {}
+    for manifest in manifests:
+        for author_id, _, stop in view_rows(manifest.data).tolist():
+            label_stops[author_id] = max(to_clock_label(stop), label_stops.get(author_id, 0))
+    return label_stops
 
 
 def build_status(node: ShareNode) -> Status:

@@ -36,7 +36,7 @@ class Watcher:
         self._directory, self._evaluate = directory, evaluate
         self._credentials_path, self._seeds, self._timeout_s = credentials_path, seeds, timeout_s
         # By join id, from the last list of devices.
-        self._label_stops: dict[str, int] | None = None
+        self._label_stops: dict[str, tuple[int, int]] | None = None
         self._families = self._build_gauges(Sample(0.0))
 
     def collect(self) -> list[Metric]:
@@ -81,11 +81,14 @@ class Watcher:
     def _count_devices(self, sample: Sample) -> None:
         previous, self._label_stops = self._label_stops, None
         devices = fetch_devices(credentials=self._credentials_path, seeds=self._seeds, timeout_s=self._timeout_s)
-        self._label_stops = {each.join_id: each.label_stop for each in devices}
+        self._label_stops = {each.join_id: (each.label_stop, each.min_label_stop) for each in devices}
         sample.member_count = sum(not (each.has_left or each.is_revoked) for each in devices)
         if previous is not None:
             # The labels of a join end at 1.
-            sample.training_count = sum(each.label_stop > max(1, previous.get(each.join_id, 0)) for each in devices)
+            sample.training_count = sum(
+                any(new > max(1, old) for new, old in zip(stops, previous.get(join_id, (0, 0)), strict=True))
+                for join_id, stops in self._label_stops.items()
+            )
 
     def _build_gauges(self, sample: Sample) -> list[Metric]:
         """A gauge without a value is absent, so that an old value is never taken for a new one."""
