@@ -336,6 +336,19 @@ def test_a_throttled_peer_stays_throttled_across_restarts(open_pair, open_peer, 
     wait_until(lambda: has_converged(host, create_tensors(0)["w"] + total / 3))
 
 
+def test_a_dormant_peer_with_nothing_to_hand_over_opens_without_traffic(open_pair, open_peer):
+    """H1164."""
+    limits = {"duration_s": NIGHT_S, "disk_bytes": MIN_DISK_BYTES}
+    host, phone = open_pair(**limits)
+    submit_updates_until(phone, lambda: phone.get_status().phase == "dormant")
+    phone.close()
+    with open_peer("phone", model=None) as phone:
+        phone.suspend(TIMEOUT_S)
+    with open_peer("phone", model=None, seeds=[host.address], budget=Budget(**limits)) as phone:
+        assert phone.get_status().phase == "dormant"
+    assert phone.counters_at_stop["bytes_sent"] == phone.counters_at_stop["bytes_received"] == 0
+
+
 def test_a_dormant_peer_opens_after_restarts_have_spent_its_disk_budget(open_pair, open_peer):
     limits = {"duration_s": NIGHT_S, "disk_bytes": MIN_DISK_BYTES}
     _, phone = open_pair(**limits)

@@ -183,6 +183,9 @@ class BatchLoop:
             self._update_limits()
         for opening in batch.output.openings:
             match opening:
+                case Dial() if self._encoder.core.phase == "dormant":
+                    # The throttle has closed it in the same batch, but a close would first complete the handshake.
+                    pass
                 case Dial(connection_id, address, from_punch_port, own_hosts):
                     self._transport.dial(connection_id, address, from_punch_port, own_hosts)
                 case Punch(connection_id, token, addresses, is_client):
