@@ -22,17 +22,19 @@ _UNSUPPORTED_ERRNOS = (errno.ENOTSUP, errno.EOPNOTSUPP, errno.ENOTTY, errno.EINV
 def write_private_file(path: Path, buffers: Iterable[Buffer], *, overwrite: bool = False) -> None:
     """Write `path` with mode 0600. After a crash it has all of the new content, or else its old content, if any."""
     try:
-        with _open_temporary_file(path.parent, _get_temporary_prefix(path)) as file:
-            file.writelines(buffers)
-            file.flush()
-            sync_descriptor(file.fileno())
-            if not overwrite:
-                # Of several concurrent writers, only one can create the name.
-                path.touch(mode=0o600, exist_ok=False)
-            os.replace(file.name, path)
-        sync_path(path.parent)
+        _write_atomically(path, buffers, 0o600, overwrite=overwrite)
     except OSError as error:
         raise InvalidInputError(f"cannot write {path}: {error.strerror}") from error
+
+
+def write_public_file(path: Path, data: bytes) -> None:
+    """Do what `path.write_bytes(data)` does, but leave a regular file as it was if that raises OSError."""
+    if path.exists() and not path.is_file():
+        path.write_bytes(data)
+        return
+    path = Path(os.path.realpath(path))
+    remove_abandoned_writes(path)
+    _write_atomically(path, [data], path.stat().st_mode & 0o777 if path.exists() else 0o666, overwrite=True)
 
 
 def remove_abandoned_writes(path: Path) -> None:
@@ -118,14 +120,26 @@ def sync_descriptor(descriptor: int, *, is_data_only: bool = False) -> None:
         os.fsync(descriptor)
 
 
+def _write_atomically(path: Path, buffers: Iterable[Buffer], mode: int, *, overwrite: bool) -> None:
+    with _open_temporary_file(path.parent, _get_temporary_prefix(path), mode) as file:
+        file.writelines(buffers)
+        file.flush()
+        sync_descriptor(file.fileno())
+        if not overwrite:
+            # Of several concurrent writers, only one can create the name.
+            path.touch(mode=mode, exist_ok=False)
+        os.replace(file.name, path)
+    sync_path(path.parent)
+
+
 def _get_temporary_prefix(path: Path) -> str:
     return f".{zlib.crc32(os.fsencode(path.name)):08x}-"
 
 
 @contextlib.contextmanager
-def _open_temporary_file(directory: Path, prefix: str = ".") -> Iterator[BinaryIO]:
+def _open_temporary_file(directory: Path, prefix: str = ".", mode: int = 0o600) -> Iterator[BinaryIO]:
     path = directory / f"{prefix}{os.urandom(8).hex()}.tmp"
-    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, 0o600)) as file:
+    with open(path, "xb", opener=lambda name, flags: os.open(name, flags, mode)) as file:
         try:
             # On a file system without locks, `remove_abandoned_writes` deletes nothing.
             with contextlib.suppress(OSError):

@@ -125,14 +125,19 @@ def create_swarm(swarm_directory: StrPath, settings: SwarmSettings) -> str:
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
         .sign(key, hashes.SHA256())
     )
-    write_private_file(directory / AUTHORITY_FILE_NAME, [certificate.public_bytes(_PEM), encode_private_key(key)])
+    contents = {AUTHORITY_FILE_NAME: certificate.public_bytes(_PEM) + encode_private_key(key)}
     for document in (
         _sign_document(key, certificate, DocumentKind.REVOCATION_LIST, 0),
         _sign_document(key, certificate, DocumentKind.SETTINGS, 1, encode_settings(SignedSettings(1, settings))),
     ):
-        write_private_file(directory / document.kind.file_name, [document.data])
-    settings_text = _SETTINGS_TEMPLATE.format(format_settings(dataclasses.asdict(settings)))
-    write_private_file(directory / SETTINGS_FILE_NAME, [settings_text.encode()])
+        contents[document.kind.file_name] = bytes(document.data)
+    contents[SETTINGS_FILE_NAME] = _SETTINGS_TEMPLATE.format(format_settings(dataclasses.asdict(settings))).encode()
+    # A part of the files would make a retry fail.
+    with contextlib.ExitStack() as cleanup:
+        for name, data in contents.items():
+            write_private_file(directory / name, [data])
+            cleanup.callback((directory / name).unlink)
+        cleanup.pop_all()
     return compute_swarm_id(certificate.public_bytes(_DER))
 
 

@@ -7,7 +7,7 @@ from pathlib import Path
 
 import jinja2
 
-from pushsum.base.private_files import remove_abandoned_writes, write_private_file
+from pushsum.base.private_files import remove_abandoned_writes, write_private_file, write_public_file
 from pushsum.errors import InvalidInputError
 
 MAX_LISTED_EVENTS = 2000
@@ -24,7 +24,7 @@ def write_page(
 ) -> None:
     """Write the SVG `plots` by title. Scalars of `summary` form the first table, and each mapping or list a section.
 
-    A page that `is_live` reloads itself, so it is replaced atomically. It is owner-only.
+    A page that `is_live` reloads itself, and is owner-only.
     """
     environment = jinja2.Environment(loader=jinja2.PackageLoader(__package__), autoescape=True, trim_blocks=True)
     environment.filters["format_value"] = format_value
@@ -43,7 +43,7 @@ def write_page(
         write_private_file(Path(path), [page.encode(errors="backslashreplace")], overwrite=True)
         return
     try:
-        Path(path).write_text(page, encoding="utf-8")
+        write_public_file(Path(path), page.encode())
     except OSError as error:
         raise InvalidInputError(f"cannot write the report to {path}: {error.strerror}") from error
 

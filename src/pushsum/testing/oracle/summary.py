@@ -17,6 +17,7 @@ import numpy as np
 import pydantic
 
 from pushsum.base.arrays import Bounds, Float64Array
+from pushsum.base.private_files import write_public_file
 from pushsum.errors import InvalidInputError
 from pushsum.testing.oracle import accounting, history, magnification, tracking
 from pushsum.testing.oracle.accounting import Balance
@@ -109,7 +110,7 @@ def summarize_history(path: Path) -> MachineSummary:
 
 def write_summary(path: Path, summary: MachineSummary) -> None:
     try:
-        path.write_bytes(gzip.compress(summary.model_dump_json().encode(), compresslevel=6))
+        write_public_file(path, gzip.compress(summary.model_dump_json().encode(), compresslevel=6))
     except OSError as error:
         raise InvalidInputError(f"cannot write the summary to {path}: {error.strerror}") from error
 
