@@ -9,7 +9,7 @@
 **Fix.** If the peer has recently met another protocol version, and lacks the last generation, and that has the same model, `publish` installs that one and says so.
 It was run against peers of ab2b2f82 and 1d0bd08.
 
-**Limits.** A released `publish` cannot be changed, and signs a new number if it runs second. A peer that has met no other version for 64 rounds does not know of the split.
+**Limits.** A released `publish` cannot be changed, and signs a new number if it runs second. An upgraded peer that has met no other version for 64 rounds does not know of the split ([L1220](L1220-second-generation-on-an-old-host.md)).
 
 **Test.** `test_publishing_on_each_side_of_a_split_signs_one_generation`.
 

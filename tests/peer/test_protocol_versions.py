@@ -178,3 +178,24 @@ def test_publishing_on_each_side_of_a_split_signs_one_generation(swarm, run_patc
         assert publish_model(f"--output={tmp_path / 'other-side.generation'}") == 1
         assert publish_model(f"--socket={tmp_path / 'peer.sock'}") == peer.get_status().generation == 1
         assert publish_model(f"--socket={tmp_path / 'peer.sock'}") == peer.get_status().generation == 2
+
+
+def test_publishing_to_a_peer_of_another_version_signs_one_generation_before_it_has_met_any(swarm, tmp_path):
+    def publish_model(option):
+        result = CliRunner().invoke(main, ["publish", str(swarm.directory), str(tmp_path / "model"), "--json", option])
+        return json.loads(result.stdout)["number"]
+
+    write_safetensors(tmp_path / "model", create_model(5.0))
+    script = NEXT_VERSION_PATCH + "from pushsum.cli.main import main\nmain()"
+    command = [sys.executable, "-c", script, "peer", tmp_path / "peer", "--dial-only", "--json"]
+    command += ["--credentials", swarm.enroll_device(), "--model", tmp_path / "model"]
+    with contextlib.ExitStack() as stack:
+        process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+        stack.callback(process.terminate)
+        process.stdout.readline()
+        peer = Client(tmp_path / "peer.sock")
+        status = peer.get_status()
+        assert (status.protocol_version, status.incompatible_version) == (PROTOCOL_VERSION + 1, None)
+        assert publish_model(f"--output={tmp_path / 'other-side.generation'}") == 1
+        assert publish_model(f"--socket={tmp_path / 'peer.sock'}") == peer.get_status().generation == 1
+        assert publish_model(f"--socket={tmp_path / 'peer.sock'}") == peer.get_status().generation == 2

@@ -18,6 +18,7 @@ from pushsum.tensors.checkpoints import extract_model, match_names, read_checkpo
 from pushsum.tensors.safetensors_io import read_safetensors
 from pushsum.tensors.schema import format_names
 from pushsum.training.selection import matches_pattern
+from pushsum.wire.versions import PROTOCOL_VERSION
 
 
 @click.command()
@@ -116,9 +117,12 @@ def command(
 
 
 def _read_generation_if_split(socket_path: Path | None) -> int | None:
-    """Return the generation of the peer at `socket_path`, if that has recently met another protocol version."""
-    status = Client(socket_path).get_status() if socket_path else None
-    return status.generation if status and status.incompatible_version is not None else None
+    """Return the generation of the peer at `socket_path`, if that runs or has recently met another protocol version."""
+    if socket_path is None:
+        return None
+    status = Client(socket_path).get_status()
+    is_split = status.protocol_version != PROTOCOL_VERSION or status.incompatible_version is not None
+    return status.generation if is_split else None
 
 
 def _check_omitted_tensors(model_path: Path, omitted: Tensors, omit_patterns: tuple[str, ...]) -> None:
