@@ -28,6 +28,16 @@ The [divisor's costs](../divisor.md#cost) under churn would explain a part, and 
 Each run of 5d7e3ba0 had less contention than the one before it, so a part of its gain may be the machine's. Its two runs at full pace are still 1 to 3% above the two best of 0.5.
 The example's churn makes a phone leave before another joins, so the swarm then has 31 members, which probably explains the one exposed step.
 
+**On a machine that kept pace, the two are within each other's spread.** The same command ran alternately on ab2b2f82 and 382170c7.
+
+| Seed | Median / worst with ab2b2f82 | With 382170c7 | Updates a round | MB sent an update | Exposed steps | Seconds that the cores waited for their host |
+|---|---|---|---|---|---|---|
+| 4 | 1.050 / 1.059 | 1.043 / 1.054 | 0.90; 0.97 | 5.8; 5.8 | 0; 0 | 4; 11 |
+| 5 | 1.032 / 1.065 | 1.034 / 1.034 | 1.00; 1.03 | 5.5; 5.7 | 0; 0 | 83; 20 |
+| 6 | 1.019 / 1.045 | 1.038 / 1.038 | 1.03; 1.03 | 5.6; 5.6 | 3; 0 | 19; 51 |
+
+The median of the three medians is 0.6% higher, and the worst peer is better in each run.
+
 **A paired comparison finds no loss.** The example draws its batches without a seed, and its faults hit trainers whose weights span 50 times, so two runs of one commit differ.
 In the simulator, 16 real trainers trained the demo's model on the same text for 30 rounds, two of them 10 times slower. Both commits had the same batches, faults and times. Each cell has three seeds.
 
