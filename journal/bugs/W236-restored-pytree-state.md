@@ -27,7 +27,14 @@ In the table, another peer's update takes a weight to 1.5, the optimizer alone l
 | TRAC of `pytorch-optimizer` | 2.05 | 1.5 |
 
 `test_a_parameter_free_optimizer_changes_no_remote_update_and_repeats_no_step` has optimizers with the same state. The cost is TRAC's offset, from which it tunes its scale, after each such load.
-A tester found that it also resets when the model and the optimizer resume together, which was right before: toward a target of 2, a weight reached 2.078 in place of 1.774. That is not fixed, and has no test.
+A tester found that it also resets when the model and the optimizer resume together, which was right before: toward a target of 2, a weight reached 2.078 in place of 1.774.
+
+**TRAC after a whole resume.** A new trainer finds weights and an origin. In one execution they are from one checkpoint, and TRAC's steps have made their offset, which must stay. In another the application has saved only the optimizer, the weights are a later estimate,
+and other peers' updates have made the same offset, which must not be rescaled. The calls and values are the same: TRAC keeps no sum of steps against which to check the offset.
+`test_trac_that_resumes_with_its_own_weights_keeps_its_offset` and `test_trac_that_resumes_with_later_weights_rescales_no_remote_update` are that pair. 0.5 passes only the first, and this release only the second.
+
+The reset was kept, since it moves no weight and changes only this phone's later steps, as it does for MADGRAD (1.43 in place of 1.559 in the same run). Keeping the offset turned another peer's update of 0.5 into 0.21.
+The argument holds for state from a run without a trainer. Otherwise digests of each export on the peer's disk could tell the two apart, as for W201. That was not built.
 
 **What remains.** In PyTorch, the origin of any other optimizer keeps its offset, and so does that of a release of these with other names.
 `test_an_unknown_origin_that_is_restored_alone_follows_the_weights` is an expected failure.

@@ -170,3 +170,10 @@ def test_an_origin_that_is_restored_with_its_own_weights_keeps_its_offset(join_t
     optimizer.state[loop.module["w"]]["init_particles"] = origin = torch.ones(3)
     loop.take_steps(1, optimizer=optimizer)
     assert origin[1] == 1
+
+
+def test_trac_that_resumes_with_later_weights_rescales_no_remote_update(join_trainer):
+    """W236: `test_trac_that_resumes_with_its_own_weights_keeps_its_offset`, in which TRAC has made the offset."""
+    from tests.training.test_optimizer_restores import resume_trac
+
+    assert resume_trac(join_trainer, has_trained=False).finish_training()[1] == pytest.approx(1.5)

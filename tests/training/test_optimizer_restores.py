@@ -226,3 +226,29 @@ def test_loading_the_estimate_into_the_module_in_training_keeps_the_lead(join_tr
         each.take_steps(3)
     loop.trainer.load_mixed_estimate(loop.module)
     np.testing.assert_allclose(loop.finish_training(), reference.finish_training(), atol=1e-5)
+
+
+def resume_trac(join_trainer, *, has_trained):
+    """Return a loop that has joined with the weights of an earlier run and with TRAC's state, whose origin is 1.
+
+    If it `has_trained`, the weights are those of that state. Otherwise another peer's update has made the same offset.
+    """
+    first = Loop("TRAC", join_trainer)
+    first.take_steps(1, REMOTE * 0.4 * has_trained)
+    state = copy_state(first.optimizer)["state"]["trac"]
+    if not has_trained:
+        first.load_remote_update()
+    assert first.trainer.synchronize()
+    resumed = Loop("TRAC")
+    resumed.module.load_state_dict(copy_state(first.module))
+    [origin] = state.values()
+    assert origin.tolist() == [1, 1, 1] and resumed.module["w"].tolist() == pytest.approx([1, 1.5, 1])
+    resumed.optimizer.state["trac"] = {id(resumed.module["w"]): origin}
+    resumed.trainer = pushsum.TorchTrainer(first.trainer.peer, resumed.module)
+    resumed.take_steps(1)
+    return resumed
+
+
+@pytest.mark.xfail(reason="W236", strict=True, raises=AssertionError)
+def test_trac_that_resumes_with_its_own_weights_keeps_its_offset(join_trainer):
+    assert resume_trac(join_trainer, has_trained=True).finish_training()[1] == pytest.approx(1 + 0.5 * 1.25)
