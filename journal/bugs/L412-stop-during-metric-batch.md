@@ -45,7 +45,7 @@ copy needs a batch of its own, since one missing pad spoils the sum.
 | New settings, also of the mixing mode | 523 of 523 | |
 | All phones stop cleanly, three times | 204 of 311 | All 107 were in nine windows in which only the 2 hosts recorded. A name needs 3 contributors, and each window had `has_omitted_names`. |
 | Pauses of several rounds, with new generations | 345 of 356 | 10 were in four windows that lacked a paused peer, about its own count in each. |
-| Stops, of which 11 were kills | 474 of 501 | Not traced by window. A peer records about 5 examples in a window, so that is half a window for each kill. |
+| Stops, of which 11 were kills | 431 of 456 | 24 were in six windows with kills, each of which lacked at most the killed peers' own examples. One had a single contributor. |
 
 **Test.** `test_a_member_that_stops_after_its_invitation_does_not_void_the_batch` and `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_batch_fails`. `test_a_peer_that_stops_after_its_upload_keeps_its_values_if_the_aggregator_crashes` has the crash, and is expected to fail before the sum.
 

@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from tests.metrics.support import create_fleet, install_settings, read_windows, record_metric, run_until_round
+from tests.protocol.support import get_node
 
 
 @pytest.mark.parametrize(
@@ -78,3 +79,26 @@ def test_late_settings_do_not_repeat_the_values_of_a_stopped_peer(paused_name, s
     run_until_round(swarm, 96)
     windows = read_windows(swarm, "c").values()
     assert [each.metrics["loss"].example_count for each in windows if "loss" in each.metrics] == [1000]
+
+
+def test_the_values_of_a_stopped_peer_count_late_if_no_earlier_window_can_have_them():
+    """Both holders are paused while the other peers finish the first short window."""
+    swarm = create_fleet("abcde", metrics_window_s=400.0)
+    run_until_round(swarm, 41.5)
+    record_metric(swarm, "e", "loss", 5, 1000)
+    swarm.devices["e"].hand_over(60, is_permanent=False)
+    run_until_round(swarm, 44.5)
+    holder_names = [name for name in "abcd" if get_node(swarm, name).metrics.sums]
+    other_names = sorted({*"abcd"} - {*holder_names})
+    for name in holder_names:
+        swarm.devices[name].pause()
+    settings = dataclasses.replace(swarm.config.settings, metrics_window_s=80.0)
+    install_settings(swarm, other_names, settings)
+    record_metric(swarm, other_names[0], "loss", 5, 1)
+    run_until_round(swarm, 62.5)
+    for name in holder_names:
+        swarm.devices[name].resume()
+    install_settings(swarm, holder_names, settings)
+    run_until_round(swarm, 96)
+    windows = read_windows(swarm, other_names[0]).values()
+    assert [each.metrics["loss"].example_count for each in windows if "loss" in each.metrics] == [1, 1000]

@@ -40,9 +40,8 @@ class MetricsHistory:
     def has_window(self, end_round: int) -> bool:
         return end_round in self._windows
 
-    def find_previous_end_round(self, end_round: int) -> int:
-        """Return the end of the last finished window before `end_round`, or 0."""
-        return max((each for each in self._windows if each < end_round), default=0)
+    def list_windows(self, end_rounds: range) -> list[MetricsWindow]:
+        return [window for end_round, window in self._windows.items() if end_round in end_rounds]
 
     def add_windows(self, windows: Iterable[MetricsWindow]) -> None:
         """Of two results for one window, keep that with more peers. They may overlap, so they are never added."""

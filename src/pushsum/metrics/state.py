@@ -18,7 +18,7 @@ from pushsum.metrics.history import MetricsHistory
 from pushsum.metrics.recorder import MetricRecorder
 from pushsum.metrics.results import FleetMetrics
 from pushsum.metrics.schedule import WindowSchedule
-from pushsum.metrics.totals import MAX_DIGIT, add_totals, convert_to_total, scale_totals
+from pushsum.metrics.totals import MAX_DIGIT, add_totals, convert_to_total, may_include_sum, scale_totals
 from pushsum.overlay.clock import Clock
 from pushsum.overlay.connections import Connection, Connections
 from pushsum.wire.messages.metrics import MAX_ACTIVE_WINDOW_COUNT, Census, MetricsRequest, MetricSum, MetricTotal
@@ -172,9 +172,12 @@ class MetricsState:
 
     def list_countable_sums(self, end_round: int) -> list[MetricSum]:
         """Return the sums of the window `end_round`, less those of which an earlier result may have counted a copy."""
-        previous_end_round = self.history.find_previous_end_round(end_round)
-        sums = (each.content for each in self.sums.get(end_round, {}).values())
-        return [each for each in sums if each.last_round_index is None or each.last_round_index >= previous_end_round]
+        sums = [each.content for each in self.sums.get(end_round, {}).values()]
+        first_round = min(
+            (each.last_round_index for each in sums if each.last_round_index is not None), default=end_round
+        )
+        windows = self.history.list_windows(range(first_round + 1, end_round))
+        return [each for each in sums if not any(may_include_sum(window, each) for window in windows)]
 
     def create_manifest(self) -> Manifest:
         return Manifest.from_range(self._rng.getrandbits(63), 0, 1)

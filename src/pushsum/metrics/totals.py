@@ -140,6 +140,15 @@ def build_window(sums: Sequence[MetricSum], min_contributor_count: int) -> Metri
     )
 
 
+def may_include_sum(window: MetricsWindow, content: MetricSum) -> bool:
+    """Return whether `window` may report the sum `content` of a stopped peer, which another holder has moved there."""
+    if content.last_round_index is None or content.last_round_index >= window.end_round_index:
+        return False
+    counts = {name: each.example_units / _EXAMPLE_SCALE for name, each in content.totals.items()}
+    reported = ((value.example_count, counts[name]) for name, value in window.metrics.items() if name in counts)
+    return not counts or any(reported_count >= count for reported_count, count in reported)
+
+
 def convert_to_value(total: MetricTotal) -> MetricValue:
     mean = total.weighted_units * _EXAMPLE_SCALE / (total.example_units * _WEIGHTED_SCALE)
     return MetricValue(mean, total.example_units / _EXAMPLE_SCALE)
