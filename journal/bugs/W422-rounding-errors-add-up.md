@@ -47,6 +47,10 @@ With Gemline's model on 8 phones, where the uploads dominate, the embedding tabl
 The error is lost when the term ends, after 16 to 32 rounds, so it still grows with the root of their number. A block takes at most as much error as it has steps, in each segment, or a tensor that nobody trains would get noise.
 It costs the owner one more rotation for each block, and two float64 arrays of its stripe. Blocks with sparse rows carry nothing.
 
+**Small steps after large ones.** A tester (a language model) measured a relative error of 1.9 in three steps that were a thousandth of the earlier ones, against 0.4 without the carried error.
+That repeats on real processes, and is the correction of the earlier blocks: each block takes as much of it as it has steps, always in one direction. The steps had a norm of 0.018 and a slope of 1.00,
+and the distance from the sum of all steps fell from 8.934 to 8.925. So it stays. `test_small_steps_after_large_ones_remove_a_part_of_the_owners_error` checks the direction.
+
 ## Why the bound cannot hold with compression
 
 Three promises conflict. A final step survives its author's disk, the estimate stays within 1e-3 whichever peers stop, and nothing of one phone's step leaves it except in a masked batch.

@@ -28,3 +28,4 @@ The fixes are in `progress/small_values.py`. They read the model, so they need n
 **Test.** `tests/engine/test_step_rounding.py`. A padding row's case there, and `test_small_tensor_stays_exact`, are expected to fail.
 
 **Check.** A tester (a language model) found by reasoning that the argument holds for values under 1e-11 of the RMS, but not for whole rows: they need not be told from rare ones, since a masked count of the steps that changed each row, as with `step_rows=sparse`, would let a compressed block keep every row with the count 0 (untried).
+It was left out as too large a change: every upload would get a segment of counts, and every replica would have to restore those rows after the inverse rotation. It would also show the owner which rows a batch has changed, which is one of the reasons why `sparse` is off by default.

@@ -30,13 +30,17 @@ def test_the_errors_of_equal_compressed_blocks_are_uncorrelated():
     assert abs(np.corrcoef(first, second)[0, 1]) < 0.01
 
 
-def test_the_errors_of_an_owners_blocks_do_not_add_up(monkeypatch):
-    """Only blocks and the branch's values are rounded here."""
+def round_only_blocks(monkeypatch):
+    """Only blocks and the branch's values are then rounded."""
     monkeypatch.setattr(step_author, "_COMPRESSED_STEP_RATIO", 2.0**-14)
     monkeypatch.setattr(step_compression, "_UPLOAD_STEP_RATIO", 2.0**-14)
     monkeypatch.setattr(projection, "_PARTIAL_SUM_STEP_RATIO", 2.0**-14)
     monkeypatch.setattr(value_grid, "MIN_ROUNDED_MODEL_SIZE", 1)
     monkeypatch.setattr(value_grid, "_MAX_STEP_TO_TOLERANCE_RATIO", 1000)
+
+
+def test_the_errors_of_an_owners_blocks_do_not_add_up(monkeypatch):
+    round_only_blocks(monkeypatch)
     training, errors = Training(3, step_rows="all"), []
     for round_count in (5, 8):
         training.train(round_count)
@@ -50,6 +54,15 @@ def test_the_error_of_an_earlier_block_changes_no_tensor_that_a_later_one_lacks(
     publish_steps(training, delta, 1)
     delta[MATRIX] = 0
     assert not publish_steps(training, delta, 1)[MATRIX].any()
+
+
+def test_small_steps_after_large_ones_remove_a_part_of_the_owners_error(monkeypatch):
+    round_only_blocks(monkeypatch)
+    training = Training(3, step_rows="all")
+    training.train(2)
+    previous_error = np.linalg.norm(training.compute_errors()[1][MATRIX])
+    training.train(3, scale=0.02)
+    assert np.linalg.norm(training.compute_errors()[1][MATRIX]) < 0.95 * previous_error
 
 
 @pytest.mark.parametrize("scale", [1e-25, 1e-18, 1e18, 1e25])
