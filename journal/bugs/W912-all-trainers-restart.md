@@ -14,7 +14,17 @@ The argument of [W321](W321-trainers-leave-the-divisor.md) does not apply, since
 
 **A second case (W961).** At first only a pending step kept the weight. Another tester showed 2.0 times the mean when the first group had announced its steps, and saved them after its restart.
 
-**Limit.** The first group knows only the trainers that its members had heard of, and none if no member had begun a step from that base.
+**A third case.** A trainer that began after the restart was added to the saved weight only if it reached the owner after a trainer with that weight. In the other order, four steps counted 1.33 times their mean, on real processes too.
+A row of the owner's table now records whether its trainer was new, and the owner adds those rows to the saved weight. Both orders give 1.00.
+
+**The saved weight does not expire.** A pending step does not age while nobody trains, so it outlasts a night, and so must the weight. `docs/training.md` had named only the K rounds of an announcement.
+
+**Still open.** The first group knows only the trainers that its members had heard of, and none if no member had begun a step from that base. The steps then count up to twice their mean.
+
+**A failed attempt.** The rejected option was built: every peer saves the weight, and a trainer that had no step adds its own to it. The open case then gave 1.00 instead of 2.
+But five trainers with one step in each of five wake slots, and no fault, moved the model by 1, 0.5, 0.33, 0.25 and 0.2 in the simulator, against 1 each. With a second announcement that all withdrew, two of five slots had 0.5.
+The last heartbeat that a peer hears can precede the withdrawals, and the next slot adds to that weight. The compounding could be removed, but not the half:
+a peer that stops with that heartbeat has the same disk whether the others then withdraw or save their steps. Its next step is right in one of those executions only.
 
 **Cost.** Up to one small record for each heartbeat, without a sync, and 8 bytes in an offer before compression. Trainers that had withdrawn since shorten the steps of one base.
 

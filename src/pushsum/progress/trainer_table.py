@@ -52,6 +52,8 @@ _FIELD_FORMATS = {
     "base_step_count": "q",
     "announced_weight": "d",
     "is_first_base": "?",
+    # That of the announcement that has created the row. It is the last byte.
+    "is_new": "?",
 }
 _ROW = struct.Struct("<" + "".join(_FIELD_FORMATS.values()))
 _NEXT_STEP = struct.Struct("<qd")
@@ -113,9 +115,10 @@ class TrainerTable:
         previous = self._remove_trainer(peer_id)
         if not (offer.step_weight or announcement.next_weight) or len(self._rows) >= _MAX_TRAINER_COUNT:
             return
+        is_new = bool(previous[-1]) if previous else announcement.is_explicit and announcement.is_new
         if previous is None and announcement.is_explicit:
             self.new_weight += announcement.next_weight
-            if announcement.is_new and _LOST_ID in self._rows:
+            if is_new and _LOST_ID in self._rows:
                 self._add_lost_weight(announcement.next_weight, progress)
         # A table that still has this trainer has outlasted its restart.
         is_forgotten = previous is None and announcement.previous_weight > 0
@@ -148,6 +151,7 @@ class TrainerTable:
             base.step_count,
             base.announced_weight,
             base.is_first,
+            is_new,
         )
 
     def compute_totals(self) -> TrainerTotals:
@@ -238,7 +242,12 @@ class TrainerTable:
         self._rows, self._manifests = {}, {}
 
     def _raise_lost_weight(self, weight: float, progress: Progress) -> None:
-        """Reserve what a trainer had heard before its restart. All owners may have stopped since."""
+        """Reserve what a trainer had heard before its restart. All owners may have stopped since.
+
+        New trainers that have arrived before it add to `weight`, as later ones do.
+        """
+        rows = self._read_rows()
+        weight += float(_compute_weights(rows)[rows["is_new"]].sum())
         rows = np.frombuffer(self._rows.get(_LOST_ID, b""), _ROW_DTYPE)
         rows = rows[rows["max_base_step_count"] >= progress.step_count]
         if weight > rows["next_weight"].sum():
