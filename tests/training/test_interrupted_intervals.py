@@ -180,3 +180,30 @@ def test_a_trainer_logs_that_its_step_lacks_a_batch(monkeypatch, caplog, policy)
     swarm = create_swarm("abc", small_batch_policy=policy, min_aggregation_count=3)
     Phone(monkeypatch, swarm, "a").take_steps(3)
     assert caplog.text.count("min_aggregation_count authors at the same time (member_count=3") == (policy == "hold")
+
+
+@pytest.mark.parametrize("restarts", [False, True])
+def test_progress_that_an_interrupt_has_deferred_is_not_averaged_with_the_next_run(monkeypatch, swarm, restarts):
+    """W1121."""
+    phone = Phone(monkeypatch, swarm, "a")
+    phone.trainer.interrupt()
+    for _ in range(2):
+        phone.take_steps(1, duration_rounds=0)
+        assert phone.trainer.synchronize()
+    if restarts:
+        restart_peer(swarm, "a")
+    Phone(monkeypatch, swarm, "a").take_steps(1)
+    assert read_trained_distance(swarm) == pytest.approx(3)
+
+
+def test_a_join_waits_at_most_mix_timeout_rounds_for_an_earlier_step_that_lacks_a_batch(monkeypatch):
+    swarm = create_swarm("abc", small_batch_policy="hold")
+    phone = Phone(monkeypatch, swarm, "a")
+    phone.trainer.interrupt()
+    for _ in range(2):
+        phone.take_steps(1, duration_rounds=0)
+        phone.trainer.synchronize()
+    start_time = swarm.scheduler.now
+    trainer = Phone(monkeypatch, swarm, "a", mix_timeout_rounds=3).trainer
+    assert (swarm.scheduler.now - start_time) / swarm.period_s == pytest.approx(3, abs=0.2)
+    assert not trainer.counters["mix_timeouts"] and swarm.devices["a"].get_status().update_count == 1

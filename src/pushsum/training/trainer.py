@@ -1,6 +1,7 @@
 """The trainer for a loop that the application controls. It infers which changes of the model are training."""
 
 import contextlib
+import math
 from collections.abc import Iterator, MutableMapping
 from typing import Self
 
@@ -78,6 +79,19 @@ class BaseTrainer(TrainerCore[Model]):
         with contextlib.closing(self):
             if exception_type is None and not self._is_forked() and not self._is_suspended:
                 self.save_last_progress()
+
+    def _wait_before_resuming(self) -> None:
+        """Also wait until the peer takes deferred progress, which would otherwise be averaged with the first interval.
+
+        That wait is not extended, and counts no timeout, since the earlier run's step may lack a full batch.
+        """
+        monitor, timeout_rounds = self._monitor, self.settings.mix_timeout_rounds
+        deadline = self._waiter.read_clock() + timeout_rounds * monitor.status.round_period_s
+        super()._wait_before_resuming()
+        if self._saver.is_deferring:
+            monitor.wait_until(
+                lambda: monitor.can_submit or not monitor.is_mixing or self._waiter.read_clock() >= deadline, math.inf
+            )
 
     def _start_training(self) -> None:
         self._replacements = ReplacementTracker(self._adapter, self._local_model, self.counters)

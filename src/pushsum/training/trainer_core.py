@@ -115,9 +115,8 @@ class TrainerCore(abc.ABC, Generic[Model]):
             )
         self._next_poll_time = self._next_isolated_save_time = 0.0
         if not self._monitor.is_mixing or self._saver.is_deferring:
-            # A resumed peer gets a few rounds to reach the swarm, so that the first steps start from a current model.
             with self._tolerate_unavailable_peer():
-                self._monitor.wait_until(lambda: self._monitor.is_mixing, self.settings.mix_timeout_rounds)
+                self._wait_before_resuming()
                 self._saver.follow_peer(is_resuming=True)
         # When the current interval was due to start, which is the origin of the pacing.
         self._scheduled_time = self._waiter.read_clock()
@@ -287,6 +286,10 @@ class TrainerCore(abc.ABC, Generic[Model]):
         to_units(weight)
         DeviceLimits(self._monitor.status.max_weight).check_contribution("the trainer's weight", weight)
         return float(weight)
+
+    def _wait_before_resuming(self) -> None:
+        """Give a resumed peer a few rounds to reach the swarm, so that the first steps start from a current model."""
+        self._monitor.wait_until(lambda: self._monitor.is_mixing, self.settings.mix_timeout_rounds)
 
     def _start_training(self) -> None:
         """Called at the end of the constructor, once the model holds the estimate."""
