@@ -50,6 +50,15 @@ A small adapter gave the release this simulator. Of 60 seeds with steps, 22 fail
 
 Of 268 other seeds with lower thresholds, one missed a deadline behind such a peer. Of 24 in pairs, one with slow peers had a divisor that was 1.3e-4 too low at the deadline.
 
+## An author's second step
+
+An author can announce a step while its previous one is pending, and so with the same published steps. The check of the mean counts such an author once, with at most the weight of its first step.
+That is at least what the documentation promises. The second step is trained on top of the first, so its base is not that of the others' steps, and [the two add up](../docs/training.md#pending-steps) even for a lone trainer.
+If the first was not announced in time, the promise covers neither, and the oracle still demands the first's weight.
+
+Demanding the second's whole weight fails a correct run. In the simulator, `a` announced a weight of 1, and `b` saved a step of 2 and announced one of 3. The first two steps shared a block, and counted 1/3 and 2/3, which is their mean.
+The third then counted 3/4. That check would want 1/4 for `a`, and so a block below its own mean.
+
 ## Limits
 
 - It follows neither compressed steps nor pairs, and does not notice a divisor that is too great.

@@ -25,7 +25,7 @@ If the rise was late, or the owner has changed since the first block, the step's
 
 - One synced record for each announcement.
 - A step whose weight rose in time shortens its block if the owner changes between the first block from its base and its offer.
-- A peer that is suspended or becomes dormant in the middle of a step shortens the steps of one base, as a step of zeros would. One that restarts without its application announces that step for up to K rounds, as one that keeps running does.
+- A peer that is suspended or becomes dormant in the middle of a step shortens the steps of one base, as a step of zeros would ([about 3 blocks](H1122-short-steps-after-a-stop.md) if steps overlap). One that restarts without its application announces that step for up to K rounds, as one that keeps running does.
 - After a failover, trainers that have vanished within K rounds shorten the steps of one base.
 
 **Test.** `tests/protocol/test_unseen_announcements.py`. In the fault search, applications now outlast their peers, and the oracle keeps an announcement across a stop.

@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.protocol.faults import get_value
+from tests.protocol.faults import expect_failure, get_value
 from tests.protocol.support import get_node, restart_peer, wait_until
 from tests.protocol.test_announcements import announce_steps, finish_jobs, save_steps, start_swarm
 
@@ -45,6 +45,35 @@ def test_a_trainer_that_begins_during_a_failover_does_not_replace_a_silent_one(d
     swarm.run_rounds(delay_rounds)
     announce_steps(swarm, "a")
     assert finish_paused_jobs(swarm) == pytest.approx(1)
+
+
+def test_a_restarted_trainer_that_had_withdrawn_does_not_replace_a_silent_one():
+    """Its disk is the same as if the last heartbeat had counted it. See journal/bugs/H1122."""
+    swarm = start_swarm()
+    finish_jobs(swarm, "a")
+    announce_steps(swarm, "b")
+    swarm.run_rounds(2)
+    swarm.devices["b"].pause()
+    swarm.devices["owner"].stop()
+    restart_peer(swarm, "a")
+    announce_steps(swarm, "a")
+    assert finish_paused_jobs(swarm) == pytest.approx(1)
+
+
+@expect_failure("H1122: the owner adds a restarted trainer to a weight that already has it")
+def test_a_trainer_that_restarts_with_the_owner_counts_once_in_the_divisor():
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(2)
+    save_steps(swarm, "ab", value=0.0)
+    wait_until(swarm, lambda: swarm.devices["a"].get_status().mixed_update_index == 2)
+    for name in ("owner", "a"):
+        restart_peer(swarm, name)
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(4)
+    save_steps(swarm, "ab")
+    swarm.run_rounds(4)
+    assert get_value(swarm, "owner") == pytest.approx(1)
 
 
 def test_a_silent_trainer_outlasts_a_restart_of_the_owner():
