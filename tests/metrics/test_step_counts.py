@@ -51,3 +51,24 @@ def test_the_steps_of_a_peer_that_stops_count_once(method, recording_names):
     windows = read_windows(swarm, "a")
     assert windows[12].peer_count == 4
     assert sum(each.published_step_count for each in windows.values()) == 1
+
+
+@pytest.mark.parametrize("is_power_lost", [False, True])
+@pytest.mark.parametrize("published_rounds", [0, 0.5, 3])
+def test_a_step_from_before_a_restart_counts_once(is_power_lost, published_rounds):
+    """W933. With `published_rounds`, the first run has counted the step."""
+    swarm = create_fleet("abc")
+    swarm.run_rounds(5)
+    device = swarm.devices["c"]
+    submit_update(swarm, "c", 1.0, as_step=True)
+    if published_rounds:
+        wait_until(swarm, lambda: device.get_status().mixed_update_index)
+        swarm.run_rounds(published_rounds)
+    previous_count = device.get_status().counters.get("steps_published", 0)
+    device.stop(is_power_lost=is_power_lost)
+    swarm.run_rounds(20)
+    device.start()
+    swarm.run_rounds(10)
+    counters = device.get_status().counters
+    assert (previous_count, counters.get("steps_published", 0)) == ((1, 0) if published_rounds else (0, 1))
+    assert counters.get("step_publish_milliseconds", 0) < 1000 * 10 * swarm.period_s

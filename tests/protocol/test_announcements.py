@@ -10,7 +10,7 @@ from pushsum.wire.messages.offers import OfferList
 from pushsum.wire.packed_offers import decode_offers
 from tests.protocol.faults import expect_failure, get_value, record_messages, set_owner
 from tests.protocol.scenarios import install_settings
-from tests.protocol.support import FixedWorkload, create_swarm, get_node, list_owners, wait_until
+from tests.protocol.support import FixedWorkload, create_swarm, get_node, list_owners, restart_peer, wait_until
 from tests.training.simulated_peer import Phone
 
 NAMES = "abcd"
@@ -268,3 +268,57 @@ def test_an_uninstalled_trainer_pads_the_cohort_only_for_a_while(monkeypatch):
         swarm.run_rounds(2)
         changes.append(get_value(swarm, "a") - value)
     assert changes == pytest.approx([0.5] * 5 + [1] * 2)
+
+
+def save_step_from_old_base(swarm):
+    """Return the move of the model by a step of "a", and then one of "b" from the same base, unless that is refused."""
+    swarm.submit_update("b", {"w": np.ones(8)}, as_step=True, step_weight=1.0, has_base=True)
+    swarm.run_rounds(6)
+    return get_value(swarm, "owner")
+
+
+@pytest.mark.parametrize("phase_rounds", [0.25, 0.5, 0.75])
+def test_a_step_is_stale_once_the_announcement_of_its_base_has_expired(phase_rounds):
+    """W1120. The age of a base is counted in whole rounds."""
+    swarm = start_swarm()
+    swarm.run_rounds(phase_rounds)
+    swarm.devices["b"].get_estimate()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(1)
+    finish_jobs(swarm, "a")
+    swarm.run_rounds(swarm.config.settings.staleness_limit_rounds - 3.9)
+    assert save_step_from_old_base(swarm) == pytest.approx(0.5)
+    swarm.devices["b"].get_estimate()
+    assert save_step_from_old_base(swarm) == pytest.approx(1.5)
+
+
+@pytest.mark.parametrize("restart", ["none", "before", "after"])
+def test_a_higher_staleness_limit_does_not_accept_the_base_of_an_expired_announcement(restart):
+    """W1120."""
+    swarm = start_swarm()
+    limit_rounds = swarm.config.settings.staleness_limit_rounds
+    swarm.devices["b"].get_estimate()
+    announce_steps(swarm, "b")
+    swarm.run_rounds(limit_rounds + 5)
+    announce_steps(swarm, "a")
+    finish_jobs(swarm, "a")
+    if restart == "before":
+        restart_peer(swarm, "b")
+    install_settings(swarm, swarm.devices, staleness_limit_rounds=4 * limit_rounds)
+    swarm.run_rounds(3)
+    if restart == "after":
+        restart_peer(swarm, "b")
+    assert save_step_from_old_base(swarm) == pytest.approx(1)
+
+
+def test_an_extended_announcement_outlasts_a_restart_after_its_first_expiry_time():
+    swarm = start_swarm()
+    limit_rounds = swarm.config.settings.staleness_limit_rounds
+    swarm.devices["b"].get_estimate()
+    announce_steps(swarm, "b")
+    install_settings(swarm, swarm.devices, staleness_limit_rounds=4 * limit_rounds)
+    swarm.run_rounds(limit_rounds + 5)
+    restart_peer(swarm, "b")
+    swarm.run_rounds(3)
+    finish_jobs(swarm, "a")
+    assert save_step_from_old_base(swarm) == pytest.approx(1)

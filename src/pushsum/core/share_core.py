@@ -253,7 +253,7 @@ class ShareCore:
         if node.phase is not Phase.ACTIVE:
             raise PeerStateError(f"the peer takes no updates while it is {self.phase}")
         step_weight = to_float(self.state.joined_weight) if step_weight is None else float(step_weight)
-        self._check_staleness(base_round_index, generation)
+        self._check_staleness(base_round_index, generation, as_step=as_step)
         try:
             node.limits.check_contribution("the update", step_weight * as_step, has_plain_update=not as_step)
             update_checks.check_update_norm(delta, self.settings)
@@ -414,13 +414,15 @@ class ShareCore:
         is_scale_exact = receipt.is_scale_exact and not upgrade.is_update_unknown(index)
         return replace(receipt, is_scale_exact=is_scale_exact, is_final=is_retained and is_final)
 
-    def _check_staleness(self, base_round_index: int | None, generation: int | None) -> None:
+    def _check_staleness(self, base_round_index: int | None, generation: int | None, *, as_step: bool) -> None:
         limit_rounds = self.settings.staleness_limit_rounds
         reason = update_checks.describe_other_generation(generation, self.state.generation_number)
         if reason is None and self.node.models.is_outdated:
             number = self.state.generation_number
             reason = f"generation {number} has been replaced, and the peer is downloading the new model"
         reason = reason or update_checks.describe_stale_base(base_round_index, self._clock.round_index, limit_rounds)
+        if reason is None and as_step and self.node.engine.steps.has_base_expired(base_round_index):
+            reason = "the announcement of this step's base has expired; train from a current estimate"
         if reason:
             self.node.counters["stale_updates_refused"] += 1
             raise StaleUpdateError(reason)

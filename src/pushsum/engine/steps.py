@@ -42,6 +42,8 @@ class Steps:
         self._joins = joins
         self._activity = activity
         self._min_label = min_label
+        activity.resume_pending_steps(context.state, context.clock.now)
+        self._save_extended_announcement()
 
     @property
     def origin_change_count(self) -> int:
@@ -121,6 +123,11 @@ class Steps:
         if (announced := self._activity.build_announced_step(self._context.clock)) != state.announced_step:
             self._context.save_record(StepAnnounced(announced))
         self._context.clock.schedule(self._context.clock.now)
+
+    def has_base_expired(self, base_round_index: int | None) -> bool:
+        """Return whether a step from that base was announced, and has outlasted its announcement."""
+        now = self._context.clock.now
+        return base_round_index is not None and self._activity.has_base_expired(now, base_round_index)
 
     def limit_weight(self, step_weight: float, base_round_index: int | None) -> float:
         """Return the weight that `save_step` would give a step now."""
@@ -240,6 +247,14 @@ class Steps:
         indexes = [each.ownership.own_blocks.find_first_unreplicated() for each in self._stripes]
         indexes += [first for first, _ in ranges]
         return max(0, min((each - 1 for each in indexes if each is not None), default=update_count))
+
+    def _save_extended_announcement(self) -> None:
+        """New settings can extend it, and a later run resumes it only until the saved `expires_at`."""
+        clock, saved = self._context.clock, self._context.state.announced_step
+        announced = self._activity.build_announced_step(clock)
+        # With equal settings, counting its age in whole rounds adds under a round.
+        if saved and announced and announced.expires_at > saved.expires_at + clock.period_s:
+            self._context.save_record(StepAnnounced(announced))
 
     def _predict_factors(self, step_weight: float) -> list[float]:
         divisors = (each.merged.header.divisor if each.merged else 0.0 for each in self._context.state.progress)

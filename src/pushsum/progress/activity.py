@@ -46,7 +46,7 @@ class Activity:
     # The certificate's limit on the weight of an upload.
     max_weight_units: int | None = None
     starts: list[StepStart] = field(default_factory=list)
-    # By update index, when this run has saved each step that has no outcome yet.
+    # By update index, when this run has saved or resumed each step that has no outcome yet.
     saved_times: BoundedDict[int, float] = field(default_factory=lambda: BoundedDict(MAX_PENDING_STEP_COUNT))
     # By stripe index.
     first_offer_times: dict[int, float] = field(default_factory=dict)
@@ -58,13 +58,23 @@ class Activity:
             self.generation_number, self.starts = saved.generation_number, list(saved.starts)
             self.step_weight, self.is_explicit, self.step_started_at = saved.starts[-1].weight, True, clock.now
             self.until = clock.now + min(saved.expires_at - clock.local_time, clock.staleness_limit_s)
-        if self.starts:
+        if self.starts and clock.now < self.until:
             # A longer round period or staleness limit accepts a step from the announced base for longer.
             age_s = max(0, clock.round_index - self.starts[-1].round_index) * clock.period_s
             self.until = max(self.until, clock.now + clock.staleness_limit_s - age_s)
         if self.generation_number != state.generation_number:
             self.generation_number, self.tables = state.generation_number, {}
             self.starts = [replace(each, step_counts=(0,) * len(state.stripes)) for each in self.starts[-1:]]
+
+    def resume_pending_steps(self, state: ReplicaState, now: float) -> None:
+        """Add an earlier run's steps to `saved_times`, except those of a disk that this one is a copy of."""
+        for entry in (each for log in state.step_logs for each in log.entries if each.author_id == state.peer_id):
+            if (update_index := entry.update_indexes[0]) not in self.saved_times:
+                self.saved_times.put(update_index, now)
+
+    def has_base_expired(self, now: float, base_round_index: int) -> bool:
+        """Return whether the announcement for that base has ended, so that no divisor need have counted its step."""
+        return bool(self.starts) and now >= self.until and base_round_index <= self.starts[-1].round_index
 
     def build_announced_step(self, clock: Clock) -> AnnouncedStep | None:
         expires_at = clock.local_time + self.until - clock.now
