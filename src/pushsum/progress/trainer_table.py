@@ -12,6 +12,7 @@ they are new.
 Each trainer is a packed row. An offer replaces one, and a block or a total reads all of them as one array.
 """
 
+import math
 import struct
 from dataclasses import dataclass, replace
 
@@ -34,6 +35,8 @@ _FIELD_FORMATS = {
     # The first block of each base from this one on counts `Announcement.next_weight`, which follows.
     "counted_step_count": "q",
     "next_weight": "d",
+    # When an explicit announcement with `is_new` has created the row, or -inf.
+    "created_at": "d",
     "peer_id": "Q",
     # That of its saved steps. A copy of a disk offers the steps that it has inherited under a new peer id.
     "author_id": "Q",
@@ -52,11 +55,9 @@ _FIELD_FORMATS = {
     "base_step_count": "q",
     "announced_weight": "d",
     "is_first_base": "?",
-    # That of the announcement that has created the row. It is the last byte.
-    "is_new": "?",
 }
 _ROW = struct.Struct("<" + "".join(_FIELD_FORMATS.values()))
-_NEXT_STEP = struct.Struct("<qd")
+_NEXT_STEP = struct.Struct("<qdd")
 _ROW_DTYPE = np.dtype([(name, f"<{code}") for name, code in _FIELD_FORMATS.items()])
 # Above every step count. It stands for an absent `max_base_step_count` or base.
 _UNLIMITED = 2**63 - 1
@@ -106,6 +107,8 @@ class TrainerTable:
         self._manifests: dict[int, Manifest] = {}
         # What trainers without a row have announced since the last `take_pending_weight`.
         self.new_weight = 0.0
+        # The last offer of any trainer that has become stale. The weight that it has saved has the rows of that time.
+        self._forgotten_at = -math.inf
 
     def record_offer(self, offer: EntryOffer, progress: Progress, timeout_s: float) -> None:
         """`timeout_s` is how long an offer may take to arrive."""
@@ -115,10 +118,9 @@ class TrainerTable:
         previous = self._remove_trainer(peer_id)
         if not (offer.step_weight or announcement.next_weight) or len(self._rows) >= _MAX_TRAINER_COUNT:
             return
-        is_new = bool(previous[-1]) if previous else announcement.is_explicit and announcement.is_new
         if previous is None and announcement.is_explicit:
             self.new_weight += announcement.next_weight
-            if is_new and _LOST_ID in self._rows:
+            if announcement.is_new and _LOST_ID in self._rows:
                 self._add_lost_weight(announcement.next_weight, progress)
         # A table that still has this trainer has outlasted its restart.
         is_forgotten = previous is None and announcement.previous_weight > 0
@@ -128,7 +130,8 @@ class TrainerTable:
         if manifest:
             author_id, self._manifests[peer_id] = int.from_bytes(_get_label_rows(manifest)[:8], "little"), manifest
         counted_step_count = progress.cohorts[-1].step_count + 1 if progress.cohorts else 0
-        previous_count, previous_weight = _NEXT_STEP.unpack_from(previous) if previous else (_UNLIMITED, 0.0)
+        first_fields = _UNLIMITED, 0.0, now if announcement.is_explicit and announcement.is_new else -math.inf
+        previous_count, previous_weight, created_at = _NEXT_STEP.unpack_from(previous) if previous else first_fields
         if base is not _NO_BASE and offer.step_weight > base.announced_weight:
             base, excess_weight = _compute_excess_weight(offer.step_weight, base, previous, progress)
         if announcement.next_weight <= previous_weight:
@@ -137,6 +140,7 @@ class TrainerTable:
         self._rows[peer_id] = _ROW.pack(
             counted_step_count,
             announcement.next_weight,
+            created_at,
             peer_id,
             author_id,
             now,
@@ -151,7 +155,6 @@ class TrainerTable:
             base.step_count,
             base.announced_weight,
             base.is_first,
-            is_new,
         )
 
     def compute_totals(self) -> TrainerTotals:
@@ -202,7 +205,7 @@ class TrainerTable:
         if weight:
             rows = np.zeros(1, _ROW_DTYPE)
             rows["peer_id"] = rows["author_id"] = _LOST_ID
-            rows["received_at"] = rows["silent_at"] = sent_at
+            rows["received_at"], rows["silent_at"], rows["created_at"] = sent_at, sent_at, -math.inf
             rows["max_base_step_count"], rows["base_step_count"] = progress.step_count, _UNLIMITED
             rows["next_weight"], rows["is_explicit"] = min(weight, MAX_JOINED_WEIGHT), True
             self._write_rows(rows)
@@ -232,7 +235,7 @@ class TrainerTable:
         rows, max_remaining_s = np.zeros(len(sent), _ROW_DTYPE), _TRANSFER_ROUNDS * self._clock.period_s + timeout_s
         rows["peer_id"] = rows["author_id"] = sent["peer_id"]
         rows["max_base_step_count"], rows["base_step_count"] = sent["max_base_step_count"], _UNLIMITED
-        rows["counted_step_count"] = _UNLIMITED
+        rows["counted_step_count"], rows["created_at"] = _UNLIMITED, -math.inf
         rows["received_at"] = now - sent["age_s"].astype(np.float64)
         rows["silent_at"] = now + np.minimum(sent["remaining_s"].astype(np.float64), max_remaining_s)
         rows["next_weight"], rows["is_first"], rows["is_explicit"] = sent["weight"], sent["is_first"], True
@@ -247,7 +250,7 @@ class TrainerTable:
         New trainers that have arrived before it add to `weight`, as later ones do.
         """
         rows = self._read_rows()
-        weight += float(_compute_weights(rows)[rows["is_new"]].sum())
+        weight += float(_compute_weights(rows)[rows["created_at"] > self._forgotten_at].sum())
         rows = np.frombuffer(self._rows.get(_LOST_ID, b""), _ROW_DTYPE)
         rows = rows[rows["max_base_step_count"] >= progress.step_count]
         if weight > rows["next_weight"].sum():
@@ -274,6 +277,7 @@ class TrainerTable:
         """Return the rows that remain."""
         rows, clock = self._read_rows(), self._clock
         is_stale = clock.now >= np.maximum(rows["silent_at"], rows["received_at"] + clock.staleness_limit_s)
+        self._forgotten_at = float(rows["received_at"][is_stale].max(initial=self._forgotten_at))
         for peer_id in rows["peer_id"][is_stale].tolist():
             self._remove_trainer(peer_id)
         return rows[~is_stale] if is_stale.any() else rows
