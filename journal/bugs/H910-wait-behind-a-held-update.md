@@ -7,7 +7,7 @@ Under `hold`, so did the wait for a step after a held plain update. A published 
 
 **Cause.** Steps and plain updates share one sequence of indexes, but fill separate batches. A wait covered all earlier indexes, and the index range of an entry of plain updates spans the steps between them.
 
-**Fix.** A wait covers only the earlier updates of its own kind, and the finality of a step ignores those ranges. `Status.mixed_update_index` still covers both kinds, so a trainer waits for a held plain update of its peer.
+**Fix.** A wait covers only the earlier updates of its own kind, and the finality of a step ignores those ranges. `Status.mixed_update_index` still covers both kinds ([H1165](H1165-held-plain-update-blocks-trainer.md)).
 
 **Cost.** A caller that saves both kinds must wait for the last of each.
 

@@ -5,7 +5,7 @@ import pytest
 
 from pushsum.training.interruption import CallInterruptedError, Waiter
 from tests.protocol.support import add_peer, restart_peer
-from tests.training.simulated_peer import Phone, create_swarm
+from tests.training.simulated_peer import Phone, SimulatedPeer, create_swarm
 
 
 @pytest.fixture
@@ -120,6 +120,20 @@ def test_an_earlier_runs_stale_progress_takes_no_new_training_with_it(monkeypatc
     swarm.run_rounds(5)
     assert phone.trainer.synchronize()
     assert phone.updates[0][0]["w"] == pytest.approx(0.5)
+
+
+def test_a_held_plain_update_does_not_block_the_trainer_of_its_peer(monkeypatch):
+    """H1165."""
+    swarm = create_swarm("abc", small_batch_policy="hold", min_aggregation_count=3)
+    SimulatedPeer(swarm, "a").submit_update({"w": np.ones(8)}, update_id="plain", base=None)
+    phones = [Phone(monkeypatch, swarm, name, mix_timeout_rounds=0) for name in "abc"]
+    for _ in range(3):
+        for phone in phones:
+            phone.take_steps(1)
+        swarm.run_rounds(5)
+    assert swarm.devices["a"].get_status().mixed_update_index == 0
+    assert [len(phone.updates) for phone in phones] == [3, 3, 3]
+    assert read_trained_distance(swarm) == pytest.approx(3, rel=1e-2)
 
 
 def test_a_load_under_deferred_progress_is_no_further_interval(monkeypatch):

@@ -242,6 +242,9 @@ class Steps:
         authors = [each.step_author for each in self._stripes]
         is_deadlocked = any(each.is_starved for each in authors) and not all(each.log.entries for each in authors)
         ranges = [each for stripe in self._stripes for each in stripe.author.list_unpublished_indexes()]
+        if self._context.has_masked_batches and self._context.settings.small_batch_policy == "hold":
+            # Plain updates may never get a full batch. The join has the index 0.
+            ranges = [each for each in ranges if not each[0]]
         if not is_deadlocked or self._is_full:
             ranges += [entry.update_indexes for author in authors for entry in author.list_unlent_entries()]
         indexes = [each.ownership.own_blocks.find_first_unreplicated() for each in self._stripes]
