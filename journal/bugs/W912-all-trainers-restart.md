@@ -17,7 +17,7 @@ The argument of [W321](W321-trainers-leave-the-divisor.md) does not apply, since
 **A third case.** A trainer that began after the restart was added to the saved weight only if it reached the owner after a trainer with that weight. In the other order, four steps counted 1.33 times their mean, on real processes too.
 A row of the owner's table now records when a new trainer has created it, and the owner adds those rows to the saved weight. Both orders give 1.00.
 The first version added all of them, and so counted a trainer twice that had gone on while the others slept, which `tests/training/test_step_privacy.py` showed. Rows from before the last offer of a trainer that has since become stale are now left out.
-A new trainer is still missed if it has reached an earlier owner that had no saved weight.
+A new trainer is still missed if it has reached an earlier owner that had no saved weight. And if the announcement of a trainer is lost, and it restarts before a block from its base, the trainers that began under the present owner count twice for that base.
 
 **The saved weight does not expire.** A pending step does not age while nobody trains, so it outlasts a night, and so must the weight. `docs/training.md` had named only the K rounds of an announcement.
 
