@@ -414,7 +414,7 @@ class ShareCore:
         is_scale_exact = receipt.is_scale_exact and not upgrade.is_update_unknown(index)
         return replace(receipt, is_scale_exact=is_scale_exact, is_final=is_retained and is_final)
 
-    def _check_staleness(self, base_round_index: int | None, generation: int | None, *, as_step: bool) -> None:
+    def _check_staleness(self, base_round_index: int | None, generation: int | None, *, as_step: bool = False) -> None:
         limit_rounds = self.settings.staleness_limit_rounds
         reason = update_checks.describe_other_generation(generation, self.state.generation_number)
         if reason is None and self.node.models.is_outdated:

@@ -88,7 +88,7 @@ class BaseTrainer(TrainerCore[Model]):
         monitor, timeout_rounds = self._monitor, self.settings.mix_timeout_rounds
         deadline = self._waiter.read_clock() + timeout_rounds * monitor.status.round_period_s
         super()._wait_before_resuming()
-        if self._saver.is_deferring:
+        if self._saver.is_deferring and not monitor.is_alone:
             monitor.wait_until(
                 lambda: monitor.can_submit or not monitor.is_mixing or self._waiter.read_clock() >= deadline, math.inf
             )
