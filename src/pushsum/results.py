@@ -135,6 +135,7 @@ class Status:
     budget_remaining_download_bytes: int | None = None
     # While the next step need not wait for an unpublished one, the last update for which it need not. Otherwise 0.
     # That step is lent to a batch of slow trainers, or is published in some stripes and lacks a full batch in others.
+    # Under `small_batch_policy="hold"`, it may also be a plain update.
     lent_update_index: int = 0
     # How often, over all stripes, a model that was trained from another initial model has replaced the estimate.
     origin_change_count: int = 0
