@@ -135,3 +135,4 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Runs on several machines](multi-machine-runs.md), *partly replaced* | How does one scenario span machines, and what did the runs find? |
 | | [Independent check](independent-check.md), *partly replaced* | What did a separate harness find? |
 | | [Design review](design-review.md), *partly replaced* | What did a separate reading find? |
+| | [Acceptance runs](acceptance-runs.md) | Do the independent scripts still pass together? |

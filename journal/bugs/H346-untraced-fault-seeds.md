@@ -36,6 +36,17 @@ The two seeds in pairs were traced later, on dbf65264. In 5500106, 12 peers reac
 The 0.973 is a misread adoption, of weight 51. An adopted model nearly equals the estimate of its time, so its join barely changes the older markers. The checker took its coefficient for 0, and so omitted its weight from the divisor of all newer updates.
 With 0.94, which another join of that time had too, the updates of all four waits are 1 within 3e-4. The older markers confirm that the adoption counts: they are within 2.3e-5 of 1 with a coefficient near 1, and off by 1.4e-4 without it.
 
+**A third pass in pairs,** on 32ea0058 with new seeds and saturated cores, passed 10 of 14. Each case ran once.
+
+| Case in pairs | Finding | Trace |
+|---|---|---|
+| Across one bridge | Not settled after 60 rounds | An epoch takes 20 to 50 rounds. With a later deadline, all updates counted after 78 to 89 rounds ([H1](H1-slow-convergence.md)). |
+| Uninstalls | Final updates stayed at 0.9923. | 5.4% of a retried join of weight 188 dropped out when an owner returned after its author's uninstall ([L102](L102-return-erases-unread-upload.md)). That weight stays in the divisor of 1,303, which gives this factor (L347). |
+| Absences | An update was read as 1.035. | The checker fitted a partial adoption. Without that adoption no coefficient exceeds 1, and all equal those of the next estimate, which has all of it. |
+| Handovers | Two waits returned their update at 0.977. | One is a misread adoption. The other is within the range of L347's factor for a join that counted in part. Both were 1 within 6 rounds. |
+
+A copy of the checker that solves for each adoption's coefficient, and keeps a valid reading with whole adoptions, finds no violation in the records of the absences and of the 0.973 above. In the latter, it still detects all ten kinds of injected damage.
+
 **Eight later seeds in pairs** missed the deadline. On 5283255f, 33000283 and 33000684 pass, the second in 51 rounds. In the other six, one public peer is the only relay, and its link is full:
 
 | Seed | Peers | Use of that peer's uplink in 60 rounds | Of which relayed | With a later deadline |
