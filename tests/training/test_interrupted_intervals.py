@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+from pushsum.fleet.signed_settings import SignedSettings
 from pushsum.training.interruption import CallInterruptedError, Waiter
+from tests.protocol.scenarios import install_settings
 from tests.protocol.support import add_peer, restart_peer
 from tests.training.simulated_peer import Phone, SimulatedPeer, create_swarm
 
@@ -76,6 +78,20 @@ def test_a_sole_member_saves_the_progress_behind_a_held_step(monkeypatch):
     swarm.run_rounds(10)
     assert resumed.trainer.synchronize()
     assert [delta["w"] for delta, _ in resumed.updates] == [pytest.approx(1)]
+
+
+def test_a_reconnection_for_new_settings_keeps_the_progress_behind_a_held_step(monkeypatch):
+    swarm = create_swarm("abc", small_batch_policy="hold", min_aggregation_count=3)
+    phone = Phone(monkeypatch, swarm, "a")
+    phone.take_steps(3, 1.0)
+    phone.model["w"] += 1
+    install_settings(swarm, "a", small_batch_policy="upload")
+    phone.trainer.peer.get_settings = lambda: SignedSettings(1, swarm.config.settings)
+    assert not swarm.devices["a"].get_status().is_current
+    assert phone.trainer.synchronize() and len(phone.updates) == 1
+    swarm.run_rounds(10)
+    assert phone.trainer.synchronize()
+    assert read_trained_distance(swarm) == pytest.approx(2)
 
 
 def test_offline_steps_after_an_interrupt_count_as_their_mean(monkeypatch, swarm):

@@ -24,6 +24,8 @@ _MIN_READ_INTERVAL_ROUNDS = 0.5
 # A step on a slow link, or in a batch that is not full, extends a wait by up to this fraction of K rounds.
 _MAX_WAIT_EXTENSION = 0.75
 _MIN_RECONNECTION_TIMEOUT_S = 3.0
+# A peer that only reconnects, as for new settings, has mixed within one round, and mixes again within another.
+_MIN_CUT_OFF_ROUNDS = 2.0
 _logger = logging.getLogger(__name__)
 
 
@@ -70,6 +72,10 @@ class PeerMonitor:
     @property
     def is_mixing(self) -> bool:
         return self.status.is_current and not self.status.is_throttled
+
+    @property
+    def is_cut_off(self) -> bool:
+        return not self.status.is_current and self.status.rounds_since_mix >= _MIN_CUT_OFF_ROUNDS
 
     @property
     def is_mixing_on_time(self) -> bool:

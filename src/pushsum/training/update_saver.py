@@ -222,7 +222,7 @@ class UpdateSaver:
             new_count = 0
         unpublished_norm = deferral.unpublished_norm
         # A throttled peer is not cut off: its handover publishes the earlier step.
-        if monitor.pending_step and not (unpublished_norm or monitor.is_mixing or monitor.status.is_throttled):
+        if monitor.pending_step and monitor.is_cut_off and not (unpublished_norm or monitor.status.is_throttled):
             unpublished_norm = compute_total_norm(monitor.pending_step.delta)
         interval_count = max(1, deferral.interval_count + new_count)
         self._deferral = replace(
