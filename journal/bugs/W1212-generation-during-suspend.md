@@ -1,4 +1,4 @@
-# W1212: `is_published` was true although a generation had dropped the step (open for a `Client`)
+# W1212: `is_published` was true although a generation had dropped the step
 
 **Found by.** An independent tester (a language model), on real processes.
 
@@ -9,6 +9,7 @@ Without the generation, the job returned False.
 
 **Fix.** In those receipts, a step of an earlier generation without an exact scale has the scale 0. The next job counts it in `stale_updates` by the same rule. Both runs now return False.
 
-**Open.** A `Client` has no such receipts: the response to `POST /v1/suspend` is 204, and the process then exits. A header on that response could carry them, and was not tried. The next trainer counts the step.
+A `Client` had no such receipts, since the process exits after its response to `POST /v1/suspend`. For a `Client`, that response is now 200 with the receipts, whose body earlier releases ignore.
+Other HTTP callers still get 204. With a peer of an earlier release, a `Client` still has none.
 
-**Test.** `test_suspend_returns_false_if_a_generation_drops_the_step_meanwhile` in `tests/training/test_generations.py`, which is expected to fail for a `Client`.
+**Test.** `test_suspend_returns_false_if_a_generation_drops_the_step_meanwhile` in `tests/training/test_generations.py`, for a `Peer` and a `Client`.

@@ -81,10 +81,7 @@ def test_switch_between_the_last_status_and_the_submit_discards_the_step(swarm, 
     assert model["w"].tolist() == trainer.peer.wait_for_estimate().tensors["w"].tolist() == [MODEL_VALUE] * 4
 
 
-@pytest.mark.parametrize(
-    "is_remote",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="W1212"))],
-)
+@pytest.mark.parametrize("is_remote", [False, True])
 def test_suspend_returns_false_if_a_generation_drops_the_step_meanwhile(swarm_factory, tmp_path, is_remote):
     swarm = swarm_factory(small_batch_policy="hold", staleness_limit_rounds=10_000)
     options = {"model": (model := {"w": np.zeros(4)}), "listen": "127.0.0.1:0"}

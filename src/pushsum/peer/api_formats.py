@@ -149,6 +149,10 @@ ESTIMATE = ResultFormat(_encode_estimate, _decode_estimate)
 JOIN_RECEIPT = ResultFormat(_encode_join_receipt, _decode_join_receipt)
 LEDGER_REPORT = ResultFormat(encode_report, decode_report)
 RECEIPT = _create_json_format(lambda fields: Receipt(**fields))
+RECEIPTS_BY_ID = _create_json_format(
+    lambda fields: {update_id: Receipt(**each) for update_id, each in fields.items()},
+    lambda receipts: {update_id: dataclasses.asdict(each) for update_id, each in receipts.items()},
+)
 STATUS = _create_json_format(_parse_status)
 SETTINGS = _create_json_format(_parse_settings)
 FLEET_METRICS = _create_json_format(_parse_fleet_metrics)

@@ -8,7 +8,7 @@ from typing import Any
 
 from pushsum.base.documents import DocumentKind
 from pushsum.errors import InvalidInputError
-from pushsum.peer.api_formats import RECEIPT
+from pushsum.peer.api_formats import RECEIPT, RECEIPTS_BY_ID
 from pushsum.peer.default_generation import resolve_generation
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes
@@ -18,6 +18,7 @@ from pushsum.peer.operations import (
     RECEIPT_HEADER,
     REQUIRED,
     SUBMIT_UPDATE,
+    SUSPEND,
     Encoding,
     Operation,
     Parameter,
@@ -69,6 +70,9 @@ class ApiServer:
             result = await self._driver.execute_operation(operation, operation.convert_arguments(arguments))
         if isinstance(result, Estimate) and not is_client:
             self._read_generation = result.generation
+        if operation is SUSPEND and is_client:
+            # The process exits, so no later request can read them. A `Client` of an earlier release ignores the body.
+            return Response(RECEIPTS_BY_ID.encode(self._driver.receipts_at_stop), RECEIPTS_BY_ID.content_type)
         if result is None:
             return Response(status=HTTPStatus.NO_CONTENT)
         return Response(operation.result_format.encode(result), operation.result_format.content_type)

@@ -19,11 +19,12 @@ from pushsum.base.arrays import Buffer
 from pushsum.errors import InvalidInputError, PeerUnavailableError
 from pushsum.metrics.recorder import convert_metric
 from pushsum.metrics.results import MetricValue
-from pushsum.peer.api_formats import RECEIPT, Arguments
+from pushsum.peer.api_formats import RECEIPT, RECEIPTS_BY_ID, Arguments
 from pushsum.peer.config import check_path, check_timeout
 from pushsum.peer.front_end import FrontEnd
-from pushsum.peer.operations import CLIENT_HEADER, RECEIPT_HEADER, Encoding, Operation
+from pushsum.peer.operations import CLIENT_HEADER, RECEIPT_HEADER, SUSPEND, Encoding, Operation
 from pushsum.peer.unix_socket import connect_unix_socket
+from pushsum.results import Receipt
 
 T = TypeVar("T")
 # Socket timeouts overflow beyond this; it stands for an infinite `timeout_s`.
@@ -47,6 +48,8 @@ class Client(FrontEnd):
         self._response_timeout_s = float(response_timeout_s)
         # By generated id, the name and the value of each `record_metric` call that got no response, oldest first.
         self._unconfirmed_metrics: dict[str, tuple[str, MetricValue]] = {}
+        # By update id, the last few receipts when this client's `suspend` stopped the peer. A trainer reads them.
+        self.receipts_at_stop: Mapping[str, Receipt] = {}
 
     def record_metric(
         self, name: str, value: SupportsFloat, example_count: SupportsFloat = 1, *, metric_id: str | None = None
@@ -91,6 +94,9 @@ class Client(FrontEnd):
                     headers.append((RECEIPT_HEADER, b"".join(RECEIPT.encode(value)).strip()))
         socket_timeout_s = self._response_timeout_s + arguments.get("timeout_s", 0.0)
         status, body = self._send_request(operation.route, parameters, parts, socket_timeout_s, headers)
+        if operation is SUSPEND:
+            # A peer of an earlier release sends none.
+            self.receipts_at_stop = RECEIPTS_BY_ID.decode(body) if body else {}
         return cast(T, None) if status == HTTPStatus.NO_CONTENT else operation.result_format.decode(body)
 
     def _send_request(

@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from pushsum.base.arrays import Tensors
 from pushsum.errors import PeerTimeoutError, PeerUnavailableError, StaleUpdateError, UpdateConflictError
+from pushsum.peer.client import Client
 from pushsum.peer.interface import PeerInterface
 from pushsum.peer.model_check import check_schema
 from pushsum.peer.peer import Peer
@@ -123,7 +124,7 @@ class PeerMonitor:
 
     def has_dropped_step_at_stop(self) -> bool:
         """Return whether an open step was dropped during a successful suspend. The next trainer counts it."""
-        receipts = self._peer.receipts_at_stop if isinstance(self._peer, Peer) else {}
+        receipts = self._peer.receipts_at_stop if isinstance(self._peer, Peer | Client) else {}
         return any(each in receipts and not receipts[each].scale for each in self.open_step_ids)
 
     def record_step(self, delta: Tensors, receipt: Receipt) -> None:
