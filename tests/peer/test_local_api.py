@@ -1,5 +1,6 @@
 """`Client` and raw HTTP against the API of a real driver, served from a background thread."""
 
+import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
@@ -20,13 +21,14 @@ from pushsum import (
     UpdateConflictError,
     sign_generation,
 )
-from pushsum.peer.config import PeerConfig
+from pushsum.peer.config import PeerConfig, check_step_weight
 from pushsum.peer.http_server import MAX_CONNECTION_COUNT
 from pushsum.peer.unix_socket import connect_unix_socket, open_unix_listener
 from tests.peer.support import serve_in_thread
 
 MODEL = {"bias": np.zeros((), np.float16), "empty": np.zeros((0, 2), np.float32), "weights": np.zeros((2, 3))}
 DELTA = {name: np.ones_like(array) for name, array in MODEL.items()}
+RELEASE_0_5_RECEIPT_FIELDS = {"update_id", "update_index", "round_index", "scale", "digest", "generation", "is_final"}
 
 
 @pytest.fixture
@@ -264,3 +266,29 @@ def test_a_metric_that_is_retried_after_a_lost_response_counts_once(client, monk
     for value in (2, 1, 3, 1):
         client.record_metric("loss", value)
     assert added_means == [1, 2, 3, 1]
+
+
+def test_a_client_of_release_0_5_gets_only_the_receipt_fields_that_it_knows(client, http_client):
+    assert not client.submit_update(DELTA, update_id="step", as_step=True).is_scale_exact
+    assert http_client.get("/v1/receipt?update_id=step").json()["is_scale_exact"] is False
+    response = http_client.get("/v1/receipt?update_id=step", headers={"Pushsum-Client": "1"})
+    assert response.json().keys() == RELEASE_0_5_RECEIPT_FIELDS
+
+
+@without_seeds
+def test_a_client_waits_and_withdraws_on_a_peer_of_release_0_5(client, monkeypatch):
+    receipt, send_request = client.submit_update(DELTA, update_id="update"), client._send_request
+
+    def check_request(route, parameters, parts, socket_timeout_s, headers):
+        if "mixed_after" in parameters:
+            assert json.loads(dict(headers)[b"pushsum-receipt"]).keys() == RELEASE_0_5_RECEIPT_FIELDS
+        if "step_weight" in parameters:
+            check_step_weight(float(parameters["step_weight"]))
+        return send_request(route, parameters, parts, socket_timeout_s, headers)
+
+    monkeypatch.setattr(client, "_send_request", check_request)
+    assert client.wait_for_estimate(mixed_after=receipt).is_current
+    client.announce_step_weight(0)
+    for step_weight in (-1, 1e-12, False):
+        with pytest.raises(InvalidInputError, match="step_weight"):
+            client.announce_step_weight(step_weight)

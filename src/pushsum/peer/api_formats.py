@@ -149,6 +149,11 @@ ESTIMATE = ResultFormat(_encode_estimate, _decode_estimate)
 JOIN_RECEIPT = ResultFormat(_encode_join_receipt, _decode_join_receipt)
 LEDGER_REPORT = ResultFormat(encode_report, decode_report)
 RECEIPT = _create_json_format(lambda fields: Receipt(**fields))
+# Releases up to 0.5 refuse a receipt with an unknown field.
+LEGACY_RECEIPT = _create_json_format(
+    lambda fields: Receipt(**fields),
+    lambda receipt: {name: value for name, value in dataclasses.asdict(receipt).items() if name != "is_scale_exact"},
+)
 RECEIPTS_BY_ID = _create_json_format(
     lambda fields: {update_id: Receipt(**each) for update_id, each in fields.items()},
     lambda receipts: {update_id: dataclasses.asdict(each) for update_id, each in receipts.items()},

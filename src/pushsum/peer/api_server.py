@@ -8,12 +8,13 @@ from typing import Any
 
 from pushsum.base.documents import DocumentKind
 from pushsum.errors import InvalidInputError
-from pushsum.peer.api_formats import RECEIPT, RECEIPTS_BY_ID
+from pushsum.peer.api_formats import LEGACY_RECEIPT, RECEIPT, RECEIPTS_BY_ID
 from pushsum.peer.default_generation import resolve_generation
 from pushsum.peer.driver import PeerDriver
 from pushsum.peer.http_server import Request, Response, Route, Routes
 from pushsum.peer.operations import (
     CLIENT_HEADER,
+    LEGACY_CLIENT_VERSION,
     OPERATIONS,
     RECEIPT_HEADER,
     REQUIRED,
@@ -23,7 +24,7 @@ from pushsum.peer.operations import (
     Operation,
     Parameter,
 )
-from pushsum.results import Estimate
+from pushsum.results import Estimate, Receipt
 
 _JSON_TYPES: dict[Encoding, tuple[type, ...]] = {
     Encoding.BOOL: (bool,),
@@ -73,6 +74,8 @@ class ApiServer:
         if operation is SUSPEND and is_client:
             # The process exits, so no later request can read them. A `Client` of an earlier release ignores the body.
             return Response(RECEIPTS_BY_ID.encode(self._driver.receipts_at_stop), RECEIPTS_BY_ID.content_type)
+        if isinstance(result, Receipt) and request.headers.get(CLIENT_HEADER) == LEGACY_CLIENT_VERSION:
+            return Response(LEGACY_RECEIPT.encode(result), LEGACY_RECEIPT.content_type)
         if result is None:
             return Response(status=HTTPStatus.NO_CONTENT)
         return Response(operation.result_format.encode(result), operation.result_format.content_type)

@@ -19,10 +19,10 @@ from pushsum.base.arrays import Buffer
 from pushsum.errors import InvalidInputError, PeerUnavailableError
 from pushsum.metrics.recorder import convert_metric
 from pushsum.metrics.results import MetricValue
-from pushsum.peer.api_formats import RECEIPT, RECEIPTS_BY_ID, Arguments
+from pushsum.peer.api_formats import LEGACY_RECEIPT, RECEIPTS_BY_ID, Arguments
 from pushsum.peer.config import check_path, check_timeout
 from pushsum.peer.front_end import FrontEnd
-from pushsum.peer.operations import CLIENT_HEADER, RECEIPT_HEADER, SUSPEND, Encoding, Operation
+from pushsum.peer.operations import CLIENT_HEADER, CLIENT_VERSION, RECEIPT_HEADER, SUSPEND, Encoding, Operation
 from pushsum.peer.unix_socket import connect_unix_socket
 from pushsum.results import Receipt
 
@@ -73,6 +73,14 @@ class Client(FrontEnd):
                 raise
             super().record_metric(name, metric.mean, metric.example_count)
 
+    def announce_step_weight(self, step_weight: float) -> None:
+        try:
+            super().announce_step_weight(step_weight)
+        except InvalidInputError as error:
+            # A peer of release 0.5 refuses a withdrawal, and lets the announcement expire.
+            if not str(error).endswith("got 0.0"):
+                raise
+
     def close(self) -> None:
         """Do nothing: a client holds no connection between calls, and the peer keeps running."""
 
@@ -86,12 +94,12 @@ class Client(FrontEnd):
     def _execute_operation(self, operation: Operation[T], arguments: Arguments) -> T:
         parts, sizes = operation.request_format.encode(arguments)
         parameters = {name: str(size) for name, size in sizes.items()}
-        headers = [(CLIENT_HEADER, b"1")]
+        headers = [(CLIENT_HEADER, CLIENT_VERSION)]
         for parameter in operation.parameters:
             if parameter.encoding is not Encoding.BODY and (value := arguments[parameter.name]) is not None:
                 parameters[parameter.name] = _encode_argument(value, parameter.encoding)
                 if parameter.encoding is Encoding.RECEIPT:
-                    headers.append((RECEIPT_HEADER, b"".join(RECEIPT.encode(value)).strip()))
+                    headers.append((RECEIPT_HEADER, b"".join(LEGACY_RECEIPT.encode(value)).strip()))
         socket_timeout_s = self._response_timeout_s + arguments.get("timeout_s", 0.0)
         status, body = self._send_request(operation.route, parameters, parts, socket_timeout_s, headers)
         if operation is SUSPEND:

@@ -30,6 +30,8 @@ REQUIRED = object()
 RECEIPT_HEADER = b"pushsum-receipt"
 # Marks the requests of a `Client`, which tracks the generation of its own reads.
 CLIENT_HEADER = b"pushsum-client"
+# The values of `CLIENT_HEADER` from this release, and from those up to 0.5.
+CLIENT_VERSION, LEGACY_CLIENT_VERSION = b"2", b"1"
 # The log would read it back as one character.
 _SURROGATE_PAIR_PATTERN = re.compile(r"[\ud800-\udbff][\udc00-\udfff]")
 
