@@ -78,7 +78,7 @@ A newcomer with another network lacks that join. An author also publishes a step
 
 **Cost.** A claim has 2 to 5 kB, and is sent after a failover and after an absence, until the new chain is known. An outranked peer holds a second whole model during its download.
 The winner asks again every 4 rounds while its neighbor has not switched. After a change of origin, a dropped step leaves a gap in its author's labels, which costs a row in the manifest.
-Three origins can outrank each other in a cycle, which then ends only by chance or by further training ([H991](H991-three-origins-replace-each-other.md)).
+Among three origins, the steps of the most trained one decide which may win ([H991](H991-three-origins-replace-each-other.md)).
 
 ## Still open
 

@@ -75,14 +75,27 @@ class OriginClaim:
     step_count: Height
     # The most stripes that have steps of one author. Stripes from several origins, or with a part of a step, have few.
     common_stripe_count: Height
+    # The greatest `step_count` that the peer has seen in a conflict in this run, its opponents' values included.
+    seen_step_count: Height = 0
 
     def conflicts_with(self, other: "OriginClaim") -> bool:
         return not all(map(are_compatible, self.origins, other.origins))
 
     def outranks(self, other: "OriginClaim") -> bool:
+        """The oldest origin wins of those with at least half the steps of any that either peer has seen.
+
+        For two origins that is `is_first_kept`, whose order has cycles among three.
+        """
         if self.common_stripe_count != other.common_stripe_count:
             return self.common_stripe_count > other.common_stripe_count
-        return is_first_kept(self, self.step_count, other, other.step_count)
+        max_step_count = self.find_max_step_count(other)
+        return self._compute_sort_key(max_step_count) <= other._compute_sort_key(max_step_count)
+
+    def find_max_step_count(self, other: "OriginClaim") -> int:
+        return max(self.step_count, self.seen_step_count, other.step_count, other.seen_step_count)
+
+    def _compute_sort_key(self, max_step_count: int) -> tuple[int, tuple[int, int], int]:
+        return max(0, max_step_count - _MAX_STEP_COUNT_RATIO * self.step_count), self.first_step, self.digest
 
 
 def find_positive_segments(values: Array, bounds: Bounds) -> Array:
@@ -105,9 +118,7 @@ def _are_close(first: Sketch, second: Sketch) -> bool:
     return all(abs(left - right) <= limit for left, right in zip(first, second, strict=False))
 
 
-def is_first_kept(
-    first: BranchOrigin | OriginClaim, first_step_count: int, second: BranchOrigin | OriginClaim, second_step_count: int
-) -> bool:
+def is_first_kept(first: BranchOrigin, first_step_count: int, second: BranchOrigin, second_step_count: int) -> bool:
     """Choose one of two incompatible origins. Weights play no part, so a heavy newcomer has no advantage.
 
     Age alone would let one early trial, or one wrong clock, erase any amount of training. Step counts alone would let

@@ -44,6 +44,8 @@ class OriginSwitch:
         self._ignored_until = -math.inf
         # Those of the replaced branches. One may return at an earlier height, which this run must not write again.
         self.dropped_chain_ids: set[int] = set()
+        # `OriginClaim.seen_step_count`.
+        self._seen_step_count = 0
 
     def remove_ignored(self, heads: Heights) -> Heights:
         if self._ignored_ids and self._context.clock.is_due(self._ignored_until):
@@ -80,7 +82,11 @@ class OriginSwitch:
         digest = reduce(xor, (each.digest for each in trained), 0)
         author_ids = np.concatenate([np.array(each.manifest.list_author_ids(), np.uint64) for each in progress])
         common_count = int(np.unique(author_ids, return_counts=True)[1].max(initial=0))
-        return OriginClaim(origins, first_step, digest, min(each.step_count for each in progress), common_count)
+        step_count = min(each.step_count for each in progress)
+        return OriginClaim(origins, first_step, digest, step_count, common_count, self._seen_step_count)
+
+    def record_conflict(self, own_claim: OriginClaim, other_claim: OriginClaim) -> None:
+        self._seen_step_count = own_claim.find_max_step_count(other_claim)
 
     def is_conflict(self, stripe_index: int, header: BranchHeader) -> bool:
         """Return whether the branch with `header` must wait for a verdict. The request for it had no claim."""
@@ -113,7 +119,10 @@ class OriginSwitch:
         state, own_claim = self._context.state, self.build_claim(stripe_index)
         if len(headers) != len(state.stripes) or len(payloads) != sum(map(len, headers)):
             raise ProtocolError(f"a model must have {len(state.stripes)} stripes, and a payload for each branch")
-        if not (claim.conflicts_with(own_claim) and claim.outranks(own_claim)):
+        if not claim.conflicts_with(own_claim):
+            return
+        self.record_conflict(own_claim, claim)
+        if not claim.outranks(own_claim):
             return
         remaining, self._ignored_ids = iter(payloads), set()
         for index, stripe_headers in enumerate(headers):

@@ -49,6 +49,7 @@ class ReplicaServer:
     def handle_request(self, request: Request[CallBody], body: CatchUpRequest) -> None:
         outranked_heads: Heights = {}
         if body.claim and (claim := self._origin_switch.build_claim(self._stripe.index)).conflicts_with(body.claim):
+            self._origin_switch.record_conflict(claim, body.claim)
             if not body.claim.outranks(claim):
                 self._send_model(request, body, claim)
                 return
