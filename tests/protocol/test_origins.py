@@ -1,5 +1,7 @@
 """Two sets of phones that have trained from different models, while no host knew of both."""
 
+import itertools
+
 import numpy as np
 import pytest
 
@@ -218,10 +220,39 @@ def test_a_first_step_counts_in_all_stripes_or_in_none_if_both_origins_have_one_
     assert swarm.devices["a"].get_receipt(update_id).scale in (0, 2)
 
 
-@expect_failure("H991: the order of origins is not transitive")
-def test_one_of_three_origins_outranks_both_others():
-    claims = [OriginClaim((), (label, 0), 0, step_count, 8) for label, step_count in enumerate((2, 4, 6))]
-    assert any(all(claim.outranks(other) for other in claims if other is not claim) for claim in claims)
+@pytest.mark.parametrize("seen_step_count", [7, 9, 100])
+def test_origins_have_a_total_order_once_their_peers_have_seen_the_same_step_count(seen_step_count):
+    for step_counts in itertools.product(range(8), repeat=4):
+        claims = [OriginClaim((), (label, 0), 0, each, 8, seen_step_count) for label, each in enumerate(step_counts)]
+        win_counts = [sum(claim.outranks(other) for other in claims if other is not claim) for claim in claims]
+        assert sorted(win_counts) == [0, 1, 2, 3]
+
+
+def test_the_older_of_two_origins_stays_unless_the_younger_has_over_twice_its_steps():
+    for old_count, new_count in itertools.product(range(12), repeat=2):
+        old, new = OriginClaim((), (1, 0), 0, old_count, 8), OriginClaim((), (2, 0), 0, new_count, 8)
+        assert new.outranks(old) == (new_count > 2 * old_count) != old.outranks(new)
+
+
+def test_three_origins_do_not_replace_each_other_in_a_cycle():
+    """Of each pair alone, "a" outranks "b", "b" outranks "c", and "c" outranks "a". Only "t" connects them."""
+    swarm = create_old_swarm("")
+    for name in "abct":
+        swarm.add_host(name, [each for each in "abct" if each != name])
+    for name, model, step_count in zip("abc", (1.0, -50.0, 100.0), (2, 4, 6), strict=True):
+        swarm.add_host(f"{name}2", [name])
+        swarm.network.set_partition(*({each, f"{each}2"} for each in "abc"))
+        add_peer(swarm, name, model)
+        add_peer(swarm, f"{name}2", model)
+        swarm.run_rounds(10)
+        train_peers(swarm, name, step_count)
+        swarm.devices[f"{name}2"].stop()
+    add_peer(swarm, "t")
+    for name in "bacbac":
+        swarm.network.set_partition({name, "t"}, *({each} for each in "abc" if each != name))
+        swarm.run_rounds(20)
+    for device in swarm.list_running():
+        assert device.get_estimate().tensors["w"] == pytest.approx(-46.0, rel=1e-3)
 
 
 def interrupt_partial_step(*, meets_new_side):
