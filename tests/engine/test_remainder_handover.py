@@ -11,7 +11,7 @@ from pushsum.testing.simulator.swarm_checks import complete_handover, measure_wo
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages.handover import RemainderShare
 from tests.protocol.faults import for_each_mixing, get_counters, record_messages
-from tests.protocol.support import FixedWorkload, create_swarm, wait_until
+from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, wait_until
 
 SHAPE = (16, 128)
 
@@ -89,6 +89,22 @@ def test_a_share_whose_receiver_has_stopped_goes_to_another():
     swarm.submit_update(min(swarm.devices), {"w": -update})
     wait_for_convergence(swarm)
     assert max(measure_worst_errors(swarm)) < 1e-3
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_a_leaver_waits_one_timeout_for_a_vanished_receiver_that_had_timed_out_before(seed):
+    swarm, _ = create_updated_swarm("ab", seed=seed)
+    add_peer(swarm, "c", is_dial_only=True)
+    wait_for_convergence(swarm)
+    connections, contact_id = get_node(swarm, "a").overlay.connections, swarm.devices["c"].state.replica.peer_id
+    swarm.network.set_partition({"c"})
+    wait_until(swarm, lambda: connections.get_by_peer_id(contact_id) is None)
+    swarm.network.heal()
+    wait_until(swarm, lambda: get_node(swarm, "a").engine.online_peer_count == 3)
+    swarm.run_rounds(0.1)
+    swarm.network.set_partition({"c"})
+    swarm.devices["a"].hand_over(is_permanent=True)
+    wait_until(swarm, lambda: "a" not in swarm.devices, max_rounds=4)
 
 
 def test_each_share_is_uniform_whether_or_not_a_value_has_changed():

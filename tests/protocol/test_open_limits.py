@@ -96,7 +96,9 @@ def test_in_pairs_updates_that_cancel_each_other_leave_no_error():
         "kill both",
         "cancel",
         "kill and leave again",
-        pytest.param("lose receiver", marks=expect_failure("W342: the receiver may have saved the share or not")),
+        "lose receiver",
+        "lose receiver before its save",
+        pytest.param("lose receiver and cancel", marks=expect_failure("W342: only a leave passes the doubt on")),
     ],
 )
 def test_a_share_of_a_remainder_counts_once_although_its_confirmation_is_lost(fault):
@@ -105,6 +107,8 @@ def test_a_share_of_a_remainder_counts_once_although_its_confirmation_is_lost(fa
 
         def drop_confirmation(sender, receiver, message):
             receivers.extend([swarm.devices[receiver]] if isinstance(find_body(message), RemainderShare) else [])
+            if fault == "lose receiver before its save" and isinstance(find_body(message), RemainderShare):
+                return None if receiver == receivers[0].name else message
             return None if receivers and receiver == "a" and isinstance(message, CallReply) else message
 
         swarm.network.intercept = drop_confirmation
@@ -113,8 +117,10 @@ def test_a_share_of_a_remainder_counts_once_although_its_confirmation_is_lost(fa
         swarm.run_rounds(0.02)
         if fault == "cancel":
             leaver.cancel_handover()
-        elif fault == "lose receiver":
+        elif fault.startswith("lose receiver"):
             receivers[0].stop()
+            if fault.endswith("cancel"):
+                leaver.cancel_handover()
         else:
             for device in [leaver, *receivers * (fault == "kill both")]:
                 restart_peer(swarm, device.name)
@@ -123,7 +129,9 @@ def test_a_share_of_a_remainder_counts_once_although_its_confirmation_is_lost(fa
             leaver.hand_over(is_permanent=True)
         swarm.run_rounds(5)
         assert not leaver.state.replica.open_shares
-        if fault == "lose receiver":
+        if fault.startswith("lose receiver"):
             receivers[0].start()
+            swarm.run_rounds(5)
+            assert not any(each.state.replica.open_shares for each in swarm.list_running())
 
     assert measure_error_after_cancelling(400, interrupt_leave) < 1e-3

@@ -10,6 +10,14 @@ MAX_RECEIVED_SHARE_COUNT = 256
 
 
 @dataclass(frozen=True, slots=True)
+class ShareDoubt:
+    """The peer `receiver_id` may have saved the share `share_id` before it became unreachable."""
+
+    share_id: Identifier
+    receiver_id: Identifier
+
+
+@dataclass(frozen=True, slots=True)
 class OpenShare:
     """A share that `receiver` may have saved. It is still a part of this peer's remainder."""
 
@@ -19,3 +27,7 @@ class OpenShare:
     has_update: bool
     # The encoded mass of each stripe.
     payloads: tuple[bytes, ...]
+    # `RemainderShare.doubt`.
+    doubt: ShareDoubt | None = None
+    # Whether this is a leaver's doubt, which came with a share that this peer has saved.
+    is_inherited: bool = False

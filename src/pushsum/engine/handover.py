@@ -57,9 +57,10 @@ class Handover:
         request.send_reply(Confirmation())
 
     def handle_leaver_request(self, request: Request[CallBody], body: SuccessorRequest | RemainderShare) -> None:
+        is_query = isinstance(body, RemainderShare) and not request.payloads
         if isinstance(body, RemainderShare) and body.share_id in self._context.state.received_share_ids:
             request.send_reply(Confirmation())
-        elif self.goal is not Goal.RUN or not self._context.state.has_joined:
+        elif is_query or self.goal is not Goal.RUN or not self._context.state.has_joined:
             request.refuse()
         elif isinstance(body, RemainderShare):
             accept_remainder_share(self._context, request, body)

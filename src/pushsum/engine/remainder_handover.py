@@ -13,6 +13,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from pushsum.accounts.grid import find_fine_segments
+from pushsum.accounts.remainder_shares import ShareDoubt
 from pushsum.accounts.state import ReplicaState
 from pushsum.accounts.sums import compact_mass, encode_mass
 from pushsum.base.arrays import Bounds, Float64Array
@@ -48,6 +49,8 @@ class _Share:
     share_id: int | None = None
     receiver_id: int | None = None
     retry_at: float = -math.inf
+    # Its last attempt that had no answer.
+    doubt: ShareDoubt | None = None
 
 
 class RemainderHandover:
@@ -71,7 +74,8 @@ class RemainderHandover:
     @property
     def _has_open_share(self) -> bool:
         """An earlier call to `leave` can have left one."""
-        return bool(self._context.state.open_shares) or any(each.payloads for each in self._shares)
+        is_open = any(not each.is_inherited for each in self._context.state.open_shares.values())
+        return is_open or any(each.payloads for each in self._shares)
 
     def cancel(self) -> None:
         for call in filter(None, (each.call for each in self._copies.values())):
@@ -112,6 +116,7 @@ class RemainderHandover:
             if share.share_id in self._sender.confirmed_ids:
                 share.payloads = []
             elif share.share_id is not None and share.share_id not in self._context.state.open_shares:
+                share.doubt = self._sender.doubts.pop(share.share_id, share.doubt)
                 share.share_id, share.receiver_id, share.retry_at = None, None, retry_at
 
     def _send_copy(self, copy: _Copy) -> None:
@@ -125,7 +130,7 @@ class RemainderHandover:
         context, receiver_ids = self._context, [each.receiver_id for each in self._shares]
         may_repeat = context.settings.small_batch_policy != "hold" or not share.has_update
         if contact := self._choose_receiver(receiver_ids, may_repeat=may_repeat):
-            share.share_id = self._sender.send_share(contact, share.payloads, has_update=share.has_update)
+            share.share_id = self._sender.send_share(contact, share.payloads, share.doubt, has_update=share.has_update)
             share.receiver_id = contact.peer_id
             if share.has_update and contact.peer_id in receiver_ids:
                 context.counters["exposed_uploads"] += sum(map(bool, share.payloads))

@@ -113,6 +113,11 @@ class Neighbors:
         """Return whether `report` repeats the neighbor's role, joins and versions."""
         connection, previous, neighbor.report = neighbor.connection, neighbor.report, report
         is_repetition = previous is not None and _get_role(previous) == _get_role(report)
+        connections, contact = self._context.connections, connection.contact
+        # Until such a run answers, its timeout is several times longer, also if it then vanishes. A ping right after
+        # the handshake would precede its reports, and miss their delay.
+        if previous is None and connections.requests.has_timed_out(contact.peer_id, contact.incarnation):
+            connections.ping(connection)
         for stripe in report.stripes:
             is_repetition &= neighbor.versions.get(stripe.stripe_index) == stripe.version
             neighbor.versions[stripe.stripe_index] = stripe.version

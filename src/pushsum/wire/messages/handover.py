@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from pushsum.accounts.author_log import Entry
 from pushsum.accounts.forks import ForkPoint
+from pushsum.accounts.remainder_shares import ShareDoubt
 from pushsum.accounts.sums import Identifier
 from pushsum.base.constraints import StripeIndex
 from pushsum.wire.messages.reports import Duration
@@ -38,12 +39,17 @@ class RemainderCopy:
 
 @dataclass(frozen=True, slots=True)
 class RemainderShare:
-    """Asks the receiver to add the payloads, one for each stripe, to its rounding remainders."""
+    """Asks the receiver to add the payloads, one for each stripe, to its rounding remainders.
+
+    Without payloads it only asks whether the receiver has saved the share, and is refused if not.
+    """
 
     # False if the sender has only rounded a joined model.
     has_update: bool
     # A receiver that has saved this share only confirms it again.
     share_id: Identifier
+    # An earlier attempt with the same payloads, whose outcome the sender has not learned.
+    doubt: ShareDoubt | None = None
 
 
 @dataclass(frozen=True, slots=True)
