@@ -49,22 +49,22 @@ def test_all_updates_become_final_after_the_move_of_an_owner(is_restarted, mixin
     assert [len(each.by_id) for each in swarm.devices["d"].state.replica.accounts] == [1, 1]
 
 
-@pytest.mark.parametrize("public_count", [3, 20])
-def test_a_moved_directory_links_to_all_members_until_its_update_is_final(public_count):
-    names = [f"p{index}" for index in range(20)]
+@pytest.mark.parametrize(("member_count", "public_count"), [(20, 3), (20, 20), (40, 40)])
+def test_a_moved_directory_links_to_all_members_until_its_update_is_final(member_count, public_count):
+    names = [f"p{index}" for index in range(member_count)]
     swarm, name = create_swarm(names[:public_count], stripe_count=1), names[7]
     for each in names[public_count:]:
         add_peer(swarm, each, is_dial_only=True)
     swarm.run_rounds(5)
     swarm.network.set_offline(name, True)
-    submit_update(swarm, name, 20.0)
+    submit_update(swarm, name, float(member_count))
     swarm.devices[name].close()
     swarm.network.set_offline(name, False)
     swarm.restore_backup(swarm.take_backup(name), name).start()
     assert swarm.run_rounds(20, lambda: are_updates_final(swarm, [name]))
-    swarm.run_rounds(20)
+    swarm.run_rounds(member_count)
     assert len(get_node(swarm, name).engine._neighbors.list_partner_ids()) <= 6
-    assert_settles_at(swarm, 2.0, 20)
+    assert_settles_at(swarm, 2.0, member_count)
 
 
 @expect_failure("H366: a member that is absent may be running with the original")

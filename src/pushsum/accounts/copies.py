@@ -7,8 +7,8 @@ from pushsum.accounts.joins import JoinId, select_members
 from pushsum.accounts.state import PossibleMove, ReplicaState
 from pushsum.accounts.sums import UNKNOWN_ACCOUNT_ID, create_zero_mass
 
-# `engine/moves.py` links to all members at once.
-_MAX_MOVE_MEMBER_COUNT = 32
+# `engine/moves.py` links to all members at once, and stays below `tuning.CROWDED_CONNECTION_COUNT`.
+_MAX_MOVE_MEMBER_COUNT = 64
 
 
 def replace_peer_id(
