@@ -91,9 +91,13 @@ def test_the_only_public_member_of_a_large_swarm_has_few_connections(monkeypatch
     monkeypatch.setattr(membership, "_CONTACTS_PER_ROUND", 1)
     swarm = create_seeded_swarm("home", 56)
     add_phone(swarm, "host", nat_kind="none")
-    swarm.run_rounds(40)
+    counts = []
+    for _ in range(40):
+        swarm.run_rounds(1)
+        counts.append(len(get_connections(swarm, "host")))
     assert all(get_node(swarm, name).overlay.membership.contact_count for name in swarm.devices if name != "host")
-    assert len(get_connections(swarm, "host")) <= 24
+    # Peers avoid the host only above the limit, so the count oscillates around it. Without that, all 56 stay connected.
+    assert sum(counts) / len(counts) <= 24 and max(counts) <= 36
 
 
 def test_a_new_peer_dials_three_of_five_seeds_and_visits_the_others_later():
