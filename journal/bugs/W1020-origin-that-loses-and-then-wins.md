@@ -22,8 +22,9 @@ It was not run on real processes.
 **Tried, and failed.** `has_lost_origin` returned false for a step that any stripe had published, so that the entry stayed pending. The step then counts in both stripes.
 But a step log uploads in order, and the losing origin normally never returns. The author's next step was still not final after 23 rounds, and nothing would end that wait.
 
-**Not tried.** The author could move such an entry out of the step log, and offer it again if its origin returns. That needs a new record and a bound on the entries kept.
-Its label would also be older than those of steps that the author has published since.
+**A second attempt, not landed.** The step log kept the last entry that was dropped with its origin, and took it back once a downloaded branch of another stripe had that step. In the scripted simulation, the step then moved one stripe by 1 and the other by 0.5,
+whereas both move by 1 without a change of origin; that was not traced. It stayed in one stripe while its author was stopped. An upload has up to 16 steps, of which the prototype keeps one. It also inserts the entry before those of open loans, which the author tracks by their index,
+and it has not been run under faults.
 
 **Test.** In `tests/protocol/test_origins.py`, `test_a_step_counts_in_all_stripes_or_in_none_if_its_origin_loses_and_then_wins` is expected to fail, and passes if the author meets no other origin.
 `test_an_author_trains_on_after_the_origin_of_its_partial_step_has_lost` fails with the attempt.

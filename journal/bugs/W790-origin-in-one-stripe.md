@@ -29,4 +29,15 @@ The peer cannot refuse to train either, since it cannot tell this from a swarm t
 
 **Test.** `tests/protocol/test_origins.py`. The open case is expected to fail.
 
-**Check.** A tester (a language model) found by reasoning that the argument has a gap: the source's report shows which stripes have trained, so a peer can tell an interrupted download from a swarm that has trained only some, and could install its first branches all at once, as it does after a verdict (untried).
+**Check.** A tester (a language model) found by reasoning that the argument has a gap: the source's report shows which stripes have trained, so a peer can tell an interrupted download from a swarm that has trained only some, and could install its first branches all at once, as it does after a verdict.
+
+**Tried, and undone.** A peer without any branch kept each reply in memory, until it had one for every stripe in which the sources had a branch, and installed them in one batch of records. That applied only without a dedicated seed's statement.
+
+| | Before | With the attempt |
+|---|---|---|
+| Real processes: the swarm stops during a download, and the newcomers outrank it | 3 of 8 stripes keep its steps | None does |
+| Simulation: 12 newcomers download a trained model of 4.8M values together | 9.2 rounds | 10.2 rounds |
+| Fault seed 42140293: short runs on slow links | Converges | One peer downloads the same stripe four times, and the swarm misses its deadline |
+
+A peer whose runs are shorter than the whole download never gets the model, whereas it now gets one stripe after another. That needs only short jobs on a slow link, so it is worse than this bug, in which the swarm's training is outranked either way.
+The case also remained if the source itself had only one stripe of a first step. Left to try: save the replies on disk until the last has arrived, which needs a record for a download that is not installed.
