@@ -13,7 +13,8 @@ After the first two returned, the final update counted half.
 
 **Still open.** Without a dedicated seed, or before the fourth block of the branch, no newcomer knows of the training. Newcomers that reach only each other are then a side of a partition, with or without seeds ([W325](W325-join-without-seeds.md)).
 
-A second tester showed a case with dedicated seeds, on real processes in 5 runs of 5: a newcomer lists a waiting one beside the seed, and the seed answers 2 s late. The update then counted 0.2 instead of 0.5 in most stripes.
-Probably the newcomer settles the joins first, since waiting peers do not pass the seed's statement on. That is the fix left to try.
+**Before a seed answers.** A second tester showed a case with dedicated seeds, on real processes in 5 runs of 5: a newcomer lists a waiting one beside the seed, and the seed answers 2 s late. It settled the joins first, and the update counted 0.2 instead of 0.5 in most stripes.
+Every report now has the seeds' statement (`Profile.seed_statement`, one byte). A peer that no seed has answered in this run saves that of its neighbors, and passes it on. One that a neighbor has from a seed in this run overrides a saved one,
+so that emptying the seeds also ends the wait of a peer that lists none of them. Such a peer otherwise waits as long as any other newcomer. The same case then passed on real processes in 4 runs of 4, and emptying the seeds still ended the wait.
 
-**Test.** `test_new_phones_do_not_dilute_the_plain_updates_of_a_sleeping_swarm` in `tests/protocol/test_seeds.py`.
+**Test.** `test_new_phones_do_not_dilute_the_plain_updates_of_a_sleeping_swarm` and `test_new_phones_pass_on_and_save_the_statement_of_the_seeds` in `tests/protocol/test_seeds.py`.

@@ -7,7 +7,7 @@ import pytest
 
 from pushsum.base.weights import to_units
 from pushsum.wire.messages.offers import OfferList
-from tests.protocol.faults import assert_stays_within, drop_messages, expect_failure, get_value
+from tests.protocol.faults import assert_stays_within, drop_messages, expect_failure, for_each_mixing, get_value
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, get_node, restart_peer, wait_until
 
 
@@ -63,15 +63,12 @@ def test_a_peer_that_returns_with_an_unsent_join_does_not_magnify_updates():
     assert_stays_within(swarm, 2.5, 2.5, 12, "abc")
 
 
+@for_each_mixing
 @pytest.mark.parametrize("is_restarted", [False, True])
-@pytest.mark.parametrize(
-    "update_counts",
-    [[0], [1], [3], [0, 2], pytest.param([1, 1], marks=expect_failure("W325: its updates have two ranges of labels"))],
-    ids=str,
-)
-def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(is_restarted, update_counts):
+@pytest.mark.parametrize("update_counts", [[0], [1], [3], [0, 2], [1, 1], [2, 0, 3, 1], [1] * 40], ids=str)
+def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(is_restarted, update_counts, mixing):
     """It saves `update_counts` updates in its runs, each of which adds 0.5 to the swarm's estimate."""
-    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}), mixing=mixing)
     swarm.submit_update("a", {"w": np.full(8, 3.0)})
     swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
     swarm.run_rounds(8)
@@ -92,6 +89,21 @@ def test_a_peer_that_has_started_without_seeds_does_not_dilute_a_trained_swarm(i
     assert [get_value(swarm, name) for name in ("a", "lone")] == pytest.approx([expected] * 2, rel=1e-3)
     assert all(swarm.devices["lone"].get_receipt(each.update_id).is_final for each in receipts)
     assert swarm.devices["a"].state.replica.get_weight_units(0) == to_units(6)
+
+
+@expect_failure("W325: another disk has its join, so it is a side of a partition")
+def test_two_peers_that_have_started_without_seeds_do_not_dilute_a_trained_swarm():
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}))
+    swarm.submit_update("a", {"w": np.full(8, 3.0)})
+    swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
+    swarm.add_host("x", [])
+    add_peer(swarm, "x")
+    caller = add_peer(swarm, "y", seeds=["x"])
+    swarm.run_rounds(8)
+    caller.config = replace(caller.config, seeds=(swarm.devices["a"].config.address,))
+    restart_peer(swarm, "y")
+    swarm.run_rounds(20)
+    assert get_value(swarm, "a") == pytest.approx(3, rel=1e-3)
 
 
 @pytest.mark.parametrize(

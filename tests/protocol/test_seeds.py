@@ -7,7 +7,7 @@ from pushsum.testing.simulator.swarm_checks import wait_for_convergence
 from pushsum.wire.messages import AuditRequest
 from pushsum.wire.messages.catch_up import CatchUpRequest
 from pushsum.wire.messages.reports import JoinList, JoinsRequest
-from tests.protocol.faults import expect_failure, find_body, record_messages
+from tests.protocol.faults import find_body, record_messages
 from tests.protocol.support import (
     add_peer,
     assert_converges_to,
@@ -218,9 +218,9 @@ def test_new_phones_with_one_stripe_of_a_sleeping_swarm_wait_for_the_other(mixin
     assert_converges_to(swarm, 8.0)
 
 
-def restart_new_phones_without_seeds():
+def restart_new_phones_without_seeds(mixing="auto"):
     """Return a trained swarm at 8 that sleeps. Its new phones "x" and "y" have restarted while all seeds are down."""
-    swarm = create_seeded_swarm(["none"] * 2, min_cohort_count=1)
+    swarm = create_seeded_swarm(["none"] * 2, min_cohort_count=1, mixing=mixing)
     for _ in range(5):
         for name in ("phone0", "phone1"):
             submit_update(swarm, name, 1.0, as_step=True)
@@ -323,7 +323,6 @@ def test_a_current_peer_that_lacks_joins_lists_no_devices():
     wait_until(swarm, lambda: count_devices() == 4)
 
 
-@expect_failure("W911: a new phone that reaches only a waiting one does not learn that the swarm has trained")
 def test_a_new_phone_that_meets_a_waiting_one_before_a_seed_dilutes_no_update():
     swarm, old_names = create_seeded_swarm(["home"] * 2, min_cohort_count=1, stripe_count=8), ["phone0", "phone1"]
     for _ in range(5):
@@ -344,3 +343,32 @@ def test_a_new_phone_that_meets_a_waiting_one_before_a_seed_dilutes_no_update():
         device.start()
     swarm.run_rounds(40)
     assert_converges_to(swarm, 8.0)
+
+
+@pytest.mark.parametrize("mixing", ["auto", "pairs"])
+def test_new_phones_pass_on_and_save_the_statement_of_the_seeds(mixing):
+    swarm = restart_new_phones_without_seeds(mixing)
+    for name, seed_name in ("ux", "vu", "wv"):
+        add_phone(swarm, name, -50.0, seeds=[seed_name], nat_kind="none")
+        swarm.run_rounds(5)
+        for stopped_name in "xy" if name == "u" else seed_name:
+            swarm.devices[stopped_name].stop()
+    swarm.devices["v"].start()
+    swarm.run_rounds(20)
+    assert not any(get_node(swarm, name).is_current for name in "vw")
+    for host in (*swarm.seeds.values(), *(swarm.devices[name] for name in ("phone0", "phone1", *"xyu"))):
+        host.start()
+    swarm.run_rounds(40)
+    assert_converges_to(swarm, 8.0)
+
+
+def test_a_phone_that_lists_no_seed_stops_waiting_once_the_seeds_are_emptied():
+    swarm = restart_new_phones_without_seeds()
+    add_phone(swarm, "z", seeds=["x"], nat_kind="none")
+    swarm.run_rounds(10)
+    assert swarm.devices["z"].state.has_swarm_trained
+    for seed in swarm.seeds.values():
+        seed.start()
+    replace_seeds(swarm)
+    wait_until(swarm, lambda: all(get_node(swarm, name).is_current for name in "xyz"), max_rounds=60)
+    assert not any(swarm.devices[name].state.has_swarm_trained for name in "xyz")

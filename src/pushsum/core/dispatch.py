@@ -55,7 +55,7 @@ class Dispatcher:
             **dict.fromkeys(get_args(UpgradeMessage), self._handle_upgrade_message),
             messages.Addresses: self._handle_addresses,
             messages.PeerDeparture: self._handle_departure,
-            messages.PeerIdConflict: lambda *_: node.engine.record_id_conflict(),
+            messages.PeerIdConflict: lambda _, message: node.engine.record_id_conflict(message.incarnation),
             messages.DocumentInventory: node.documents.handle_inventory,
             messages.DocumentDelivery: node.documents.handle_delivery,
             messages.PieceInventory: node.models.handle_inventory,

@@ -50,6 +50,7 @@ from pushsum.settings import SwarmSettings
 from pushsum.upgrade.upgrade import Upgrade
 from pushsum.wire.messages import PeerDeparture
 from pushsum.wire.messages.connection import Stage
+from pushsum.wire.messages.reports import SeedStatement
 
 # An idle peer saves its clock this often in K rounds.
 _IDLE_SAVE_COUNT = 4
@@ -147,7 +148,7 @@ class ShareNode:
         self.metrics.advance(self.state.replica.peer_id, self.counters["bytes_sent"], lambda: self.is_current)
         self.overlay.advance(avoids_relaying=self.run_state in HANDOVER_STATES or self.engine.is_leaf)
         self._save_swarm_stage()
-        self.engine.advance(self.overlay.is_reachable, self.state.has_swarm_trained)
+        self.engine.advance(self.overlay.is_reachable, self.state.has_swarm_trained, self._get_seed_statement())
         self.upgrade.advance(self.engine, is_leaving=self.run_state is RunState.LEAVING)
         self._resume_old_step()
         self._settle_steps()
@@ -310,15 +311,26 @@ class ShareNode:
             self._saved_versions = versions
             self.save_clock()
 
-    def _save_swarm_stage(self) -> None:
-        """After a restart, new peers can reach each other before any seed, and must still await the trained model."""
+    def _get_seed_statement(self) -> SeedStatement:
         referrals = self.overlay.membership.referrals
-        has_trained = referrals.swarm_stage is Stage.TRAINED
-        if has_trained == self.state.has_swarm_trained or not referrals.has_answer:
-            return
-        # The wait begins only in a peer without any branch, and lasts until every stripe has one.
+        if referrals.has_answer:
+            return SeedStatement.TRAINED if referrals.swarm_stage is Stage.TRAINED else SeedStatement.UNTRAINED
+        return SeedStatement.SAVED_TRAINED if self.state.has_swarm_trained else SeedStatement.NONE
+
+    def _save_swarm_stage(self) -> None:
+        """New peers can reach each other before any seed, also after a restart, and must still await the trained model.
+
+        Until a seed answers, the neighbors' statements count.
+        """
         has_branches = [bool(each.branches) for each in self.state.replica.progress]
-        if not (any(has_branches) if has_trained else all(has_branches)):
+        # The wait begins only in a peer without any branch, and lasts until every stripe has one.
+        if all(has_branches) if self.state.has_swarm_trained else any(has_branches):
+            return
+        statement = self._get_seed_statement()
+        if not self.overlay.membership.referrals.has_answer:
+            statement = max(statement, self.engine.find_reported_seed_statement())
+        has_trained = statement in (SeedStatement.SAVED_TRAINED, SeedStatement.TRAINED)
+        if has_trained != self.state.has_swarm_trained:
             self.writer.write_record(SwarmTrainingStated(has_trained), sync=True)
 
     def _save_first_mix(self) -> None:

@@ -85,7 +85,7 @@ class ShareState:
     # And those of `take_covered_ids`.
     covered_metric_ids: bytes = b""
     link: SavedLink = field(default_factory=SavedLink)
-    # The last statement of the dedicated seeds to this peer, before it had the trained model.
+    # The last statement of the dedicated seeds, to this peer or through a neighbor, before it had the trained model.
     has_swarm_trained: bool = False
 
     @property

@@ -34,6 +34,7 @@ from pushsum.aggregation.author import compute_adoption, round_mass, seal_entry,
 from pushsum.aggregation.tasks import Tasks
 from pushsum.base.arrays import Array, Float64Array
 from pushsum.base.contacts import Contact
+from pushsum.base.limits import BoundedDict
 from pushsum.base.saved_link import SavedLink
 from pushsum.base.weights import to_float
 from pushsum.codec.masking import MaskKeys
@@ -71,7 +72,15 @@ from pushsum.wire.messages.collections import Capability
 from pushsum.wire.messages.handover import OwnershipRequest, RemainderCopy, RemainderShare, SuccessorRequest
 from pushsum.wire.messages.offers import Offerer, OfferList, TrainerList
 from pushsum.wire.messages.pairs import PairHalves, PairInvitation, ProxyRequest
-from pushsum.wire.messages.reports import JoinDigestsRequest, JoinList, JoinsRequest, NeighborReport, Profile, Renewal
+from pushsum.wire.messages.reports import (
+    JoinDigestsRequest,
+    JoinList,
+    JoinsRequest,
+    NeighborReport,
+    Profile,
+    Renewal,
+    SeedStatement,
+)
 from pushsum.wire.messages.shares import CallBody, ShareMessage
 from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 
@@ -79,6 +88,7 @@ from pushsum.wire.messages.trees import HalfRequest, HolderRequest, SumRequest
 _MAX_LONE_PASS_COUNT = 8
 # A peer takes a new id once its neighbors have reported another process with its id for this long.
 _ID_CONFLICT_ROUNDS = 4
+_MAX_CONFLICT_COUNT = 256
 
 
 class _FirstContact(enum.Enum):
@@ -140,7 +150,9 @@ class Engine:
                 )
             )
         self._context = context
-        self._has_id_conflict, self._first_conflict_at = False, -math.inf
+        self._has_id_conflict = False
+        # By the incarnation of another process with this peer's id, the time of its first conflict.
+        self._first_conflict_times = BoundedDict[int, float](_MAX_CONFLICT_COUNT)
         self._has_no_contacts = is_alone
         self._min_label = get_clock_label(wall_time)
         self._has_adopted, self._model_digest = False, state.compute_joined_digest()
@@ -258,6 +270,10 @@ class Engine:
     def list_punch_candidates(self) -> list[Contact]:
         return list(self._neighbors.punch_candidates.values())
 
+    def find_reported_seed_statement(self) -> SeedStatement:
+        reports = (each.report for each in self._neighbors.list_reporting())
+        return max((each.profile.seed_statement for each in reports if each), default=SeedStatement.NONE)
+
     def find_published_index(self, update_count: int) -> int:
         """Return the index up to which all of this disk's `update_count` updates count in every stripe.
 
@@ -333,6 +349,8 @@ class Engine:
     def repeat_join(self, model: Array, records: Sequence[ContributionAdded]) -> None:
         self.save_join(model)
         for record in records:
+            if record.leaves_gap:
+                seal_updates(self._context)
             self._context.save_record(record)
         # A copy of the disk may have published these labels. Unsealed mass would then get new ones, and count twice.
         seal_updates(self._context)
@@ -378,12 +396,12 @@ class Engine:
     def merge_joins(self, joins: dict[JoinId, Join]) -> None:
         self._joins.merge_joins(joins)
 
-    def record_id_conflict(self) -> None:
-        """Note that another process runs with this peer's id. An outdated snapshot gives it up after one download."""
+    def record_id_conflict(self, incarnation: int) -> None:
+        """Note that `incarnation` runs with this peer's id. An outdated snapshot gives it up after one download."""
         clock = self._context.clock
-        if clock.now > self._first_conflict_at + clock.staleness_limit_s + _ID_CONFLICT_ROUNDS * clock.period_s:
-            self._first_conflict_at = clock.now
-        self._has_id_conflict |= clock.now >= self._first_conflict_at + _ID_CONFLICT_ROUNDS * clock.period_s
+        first_at = self._first_conflict_times.get(incarnation, clock.now)
+        self._first_conflict_times.put(incarnation, first_at)
+        self._has_id_conflict |= clock.now >= first_at + _ID_CONFLICT_ROUNDS * clock.period_s
 
     def mark_revoked_joins(self) -> None:
         self._joins.mark_revoked_joins()
@@ -473,10 +491,12 @@ class Engine:
     def start_round(self) -> None:
         self._pace.start_round()
 
-    def advance(self, is_reachable: bool, has_swarm_trained: bool = False) -> None:
+    def advance(
+        self, is_reachable: bool, has_swarm_trained: bool = False, seed_statement: SeedStatement = SeedStatement.NONE
+    ) -> None:
         """Take every step that has become possible. `is_reachable` is whether most peers can connect directly.
 
-        `has_swarm_trained` is whether a seed has said so.
+        `has_swarm_trained` is whether a seed has said so. The reports pass `seed_statement` on.
         """
         context, clock, calls = self._context, self._context.clock, self._context.calls
         self._pace.advance()
@@ -524,6 +544,7 @@ class Engine:
             self._model_digest,
             self._witnesses.is_overdue,
             is_leaving=self._handover.goal is Goal.LEAVE,
+            seed_statement=seed_statement,
         )
         self._reporter.advance(profile, self._joins.digest)
         calls.advance()

@@ -491,7 +491,7 @@ class Connections:
         if connection.contact.incarnation == present.contact.incarnation:
             return True
         if (verdict := self._incarnations.decide_replacement(present, connection.contact)) is Verdict.CONFLICT:
-            self.send(connection, PeerIdConflict())
+            self.send(connection, PeerIdConflict(present.contact.incarnation))
         self.ping(present if verdict is Verdict.WAIT else connection)
         return verdict is not Verdict.WAIT
 

@@ -138,6 +138,9 @@ class BudgetQuery:
 class PeerIdConflict:
     """Another process has run with the receiver's peer id during this run of the receiver, which takes a new id."""
 
+    # That of the other process. The receiver keeps its id unless the conflict with one process lasts.
+    incarnation: Annotated[int, Range(0, 2**63 - 1)]
+
 
 @dataclass(frozen=True, slots=True)
 class UnknownMessage:

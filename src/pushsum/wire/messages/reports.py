@@ -1,5 +1,6 @@
 """One-way messages between neighbors: heights, heartbeats and joins."""
 
+import enum
 from dataclasses import dataclass
 from typing import Annotated
 
@@ -66,6 +67,16 @@ class ReplicaReport:
     training_weight: CohortWeight = 0.0
 
 
+class SeedStatement(enum.IntEnum):
+    """Whether the dedicated seeds have stated that the swarm has trained. A greater value overrides a lesser one."""
+
+    NONE = 0
+    # No seed has answered the peer in this run. It has the statement from an earlier run, or from a neighbor.
+    SAVED_TRAINED = 1
+    UNTRAINED = 2
+    TRAINED = 3
+
+
 @dataclass(frozen=True, slots=True)
 class Profile:
     capability: Capability
@@ -84,6 +95,7 @@ class Profile:
     is_overdue: bool = False
     # Whether its disk is about to be deleted, and so is no copy of anything.
     is_leaving: bool = False
+    seed_statement: SeedStatement = SeedStatement.NONE
 
 
 @dataclass(frozen=True, slots=True)
