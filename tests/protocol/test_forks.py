@@ -201,14 +201,33 @@ def test_a_running_owner_keeps_its_id_beside_an_outdated_snapshot(seed):
     assert len(swarm.devices["b"].state.replica.accounts[0].by_id) == 1
 
 
-@expect_failure("H992: two conflicts 10 rounds apart count as one that lasts")
-def test_two_short_conflicts_do_not_make_a_peer_take_a_new_id():
+@pytest.mark.parametrize("seed", range(4))
+def test_a_running_peer_keeps_its_id_beside_successive_outdated_snapshots(seed):
+    def drop_catch_up(sender, receiver, message):
+        return None if sender == copy_name and isinstance(find_body(message), CatchUpRequest) else message
+
+    swarm = create_swarm("abcd", stripe_count=1, seed=seed, workload=FixedWorkload({"w": np.ones(8)}))
+    backup, peer_id = swarm.take_backup("a"), get_peer_id(swarm, "a")
+    swarm.submit_update("a", {"w": np.full(8, 4.0)})
+    assert_converges_to(swarm, 2.0)
+    for copy_name in "wxyz":
+        swarm.add_host(copy_name, "bc")
+        swarm.network.intercept = drop_catch_up
+        swarm.restore_backup(backup, copy_name, keeps_identity=True).start()
+        swarm.run_rounds(1)
+        swarm.network.intercept = None
+        swarm.run_rounds(9)
+    assert get_peer_id(swarm, "a") == peer_id
+
+
+@pytest.mark.parametrize("incarnations", [(1, 2), (1, 1), (1, 2, 1)])
+def test_a_peer_takes_a_new_id_only_if_the_conflict_with_one_process_lasts(incarnations):
     swarm = create_swarm("ab", stripe_count=1)
     peer_id = get_peer_id(swarm, "a")
-    for _ in range(2):
-        swarm.devices["a"].call(lambda core, now: core.node.engine.record_id_conflict())
+    for incarnation in incarnations:
+        swarm.devices["a"].call(lambda core, now, each=incarnation: core.node.engine.record_id_conflict(each))
         swarm.run_rounds(10)
-    assert get_peer_id(swarm, "a") == peer_id
+    assert (get_peer_id(swarm, "a") == peer_id) == (len(set(incarnations)) == len(incarnations))
 
 
 def test_the_delayed_hello_of_a_stopped_run_does_not_make_its_restart_take_a_new_id():
