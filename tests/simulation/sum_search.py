@@ -71,7 +71,7 @@ class SumRecording:
             collection, ranges = body.collection, list_ranges(reply.header.manifest)
             self._promised[callee_id, collection.collection_id] = ranges
             self._updates[collection.stripe_index, collection.kind.lane].update(ranges if reply.has_update else ())
-        elif isinstance(reply, SumReply):
+        if isinstance(reply, SumReply):
             is_half = isinstance(body, HalfRequest)
             collection = self.holder_collections[body.collection_id] if is_half else body.collection
             role = "holder" if is_half else "aggregator" if caller_id == callee_id else "parent"
