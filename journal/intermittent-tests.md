@@ -34,4 +34,5 @@ In that run, the job with the locked versions stopped before its tests, and a fa
 
 **A true warning in a budget test.** `test_a_step_waits_while_the_peer_is_dormant_and_an_interrupt_ends_that` failed in one of nine jobs, with the warning that its step waits for a masked batch.
 Its first step waits for about 16 rounds of 50 ms, and a stall of the process for 0.3 s in that time ends `mix_timeout_rounds`, in 3 runs of 3. The test is about dormancy, so it now lifts that timeout, and keeps all its assertions.
-We first blamed [the wait for further members](bugs/P820-first-steps-with-a-budget.md), but a second language model measured the same 16 rounds without it. That delay is not traced.
+We first blamed [the wait for further members](bugs/P820-first-steps-with-a-budget.md), but a second language model measured the same 16 rounds without it. It is the wait of a new owner for the trainers' announcements, half a timeout from the swarm's start, and a timeout is at least 2 s.
+The same first step took 15.6 rounds of 50 ms, 3.4 of 0.25 s and 1.0 of 1 s. With a budget, the wait for members makes that at least 10.

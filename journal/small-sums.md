@@ -42,4 +42,11 @@ Distinct sets of authors that a subtraction isolates, and exposed uploads, with 
 `benchmarks/step_latency.py fleet_churn` with 100 peers and one stripe made 0.90 to 0.95 steps a round with four seeds, against 0.87 to 0.98 before, for 289 to 313 kB a peer and round against 286 to 299.
 
 On real processes, 300 trainers ran 600 jobs of 2 to 8 rounds on four cores, with 118 kills and 164 pauses. None of their 2,295 uploads was exposed, and 8 were in a sum of just 8.
-Only a third of those jobs ended with all steps published, and the model moved by 8 steps in about 30 rounds. With 110 trainers, it moved by 7.9 both with and without the changes for P821 to P823. That slowness was not traced.
+Only a third of those jobs ended with all steps published, and the model moved by 8 steps in about 30 rounds. With 110 trainers, it moved by 7.9 both with and without the changes for P821 to P823. That was overload of the host, since such a trainer takes 0.06 s of CPU a round there:
+
+| 40 trainers | Jobs that ended published |
+|---|---|
+| Three cores, rounds of 2 s, 41 kills and 73 pauses | 203 of 227 |
+| Two cores, rounds of 2 s, 17 kills and 27 pauses | 114 of 117 |
+| One core, rounds of 3 s, no faults | 105 of 118, while blocks fell to one in 2 to 4 rounds at the peak |
+| The same with 26 kills and 46 pauses | 19 of 86, and half of the collections were empty |

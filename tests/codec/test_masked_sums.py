@@ -10,9 +10,11 @@ from pushsum.codec.masked_sums import (
     REFINEMENT_PRIMES,
     MaskedSum,
     MaskedUpload,
+    contains_extent,
     mask_values,
     measure_extent,
     plan_format,
+    widen_extent,
 )
 from pushsum.codec.masking import MaskKeys
 from pushsum.codec.packing import Reader, split_digits, unpack_digits
@@ -245,3 +247,16 @@ def test_the_digits_of_one_mask_word_identify_it(radix, digit_count):
     numbers = np.arange(radix**digit_count, dtype=np.uint16)
     digits = split_digits(numbers, radix, digit_count).reshape(digit_count, -1)
     assert digits.max() == radix - 1 and np.array_equal(radix ** np.arange(digit_count) @ digits, numbers)
+
+
+@pytest.mark.parametrize(("scale", "is_contained"), [(0, True), (0.5, True), (2, True), (2**-4, False), (16, False)])
+def test_a_format_for_a_widened_extent_holds_the_values_that_it_contains(scale, is_contained):
+    bounds, values = (0, 8, 40), np.arange(-19.0, 21.0)
+    extent = widen_extent(measure_extent(values, bounds), bounds)
+    assert contains_extent(extent, measure_extent(scale * values, bounds), bounds) == is_contained
+    if is_contained:
+        batch_format = plan_format([extent, extent], bounds)
+        total = MaskedSum(bounds, batch_format)
+        for seeds in (SEEDS, SEEDS[::-1]):
+            total.add_upload(mask_values(scale * values, bounds, batch_format, seeds))
+        assert not total.find_wrapped_frames() and (total.compute_values() == 2 * scale * values).all()

@@ -214,6 +214,28 @@ def test_a_lent_step_keeps_its_rows_if_its_block_precedes_that_of_a_later_upload
     assert measure_error(training, slice(None)) < 1e-3
 
 
+def test_lent_steps_that_replace_each_other_keep_their_rows(fine_rounding, monkeypatch):
+    training = Training(9, small_batch_policy="hold", min_cohort_count=1)
+    training.train(3)
+    slow, *fast = training.nodes
+    monkeypatch.setattr(Engine, "is_slow", property(lambda engine: engine is slow.engine))
+    monkeypatch.setattr(type(slow.engine._pace), "is_slow", property(lambda pace: pace is slow.engine._pace))
+    training.swarm.run_rounds(4)
+    monkeypatch.setattr("pushsum.progress.step_writer.compute_divisor", lambda *_: 9.0)
+    advance_batch = batch.BatchTask.advance
+    with monkeypatch.context() as patch:
+        patch.setattr(batch.BatchTask, "advance", lambda task: None if task._lenders else advance_batch(task))
+        training.submit_step(slow)
+        for _ in range(8):
+            for node in fast:
+                training.submit_step(node)
+            training.swarm.run_rounds(1.5)
+        assert all(log.entries[0].update_indexes[0] > 5 for node in fast for log in node.state.step_logs)
+    training.wait_until_published()
+    training.swarm.run_rounds(1)
+    assert measure_error(training, slice(None)) < 1e-3
+
+
 @pytest.mark.parametrize(
     ("is_lent_first", "has_other_rows", "has_digests", "later_step_count"),
     [

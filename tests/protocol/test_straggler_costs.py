@@ -2,8 +2,11 @@
 
 from dataclasses import replace
 
+import numpy as np
 import pytest
 
+from pushsum.aggregation import uploader
+from pushsum.aggregation.batch import BatchTask
 from pushsum.engine.pace import Pace
 from pushsum.progress import step_author, step_writer
 from pushsum.testing.simulator.traffic import find_body
@@ -14,6 +17,7 @@ from tests.protocol.support import (
     are_published,
     find_name,
     get_node,
+    get_peer_id,
     list_owners,
     restart_peer,
     sum_counter,
@@ -28,6 +32,7 @@ from tests.protocol.test_block_drafts import (
     submit_ones,
     train_rounds,
 )
+from tests.simulation.sum_search import record_sums
 
 
 @pytest.mark.parametrize("model_scale", [1.0, 25.0])
@@ -84,7 +89,80 @@ def test_a_loan_lasts_as_long_as_its_batch(monkeypatch):
     assert (sum_counter(swarm, "overlapping_sums_refused"), sum_counter(swarm, "exposed_uploads")) == (0, 0)
 
 
-@expect_failure("H1000: a lent step is unpublished until the slow upload of its batch ends")
+def train_and_measure_lag(swarm, names, round_count, size=20_000):
+    """Return the greatest number of rounds for which a step of `names` has been unpublished."""
+    saved_rounds, max_lag_rounds = {}, 0
+    for round_index in range(round_count):
+        train_until_released(swarm, names, 1, size)
+        for name in names:
+            status = swarm.devices[name].get_status()
+            for index in range(status.mixed_update_index + 1, status.update_count + 1):
+                max_lag_rounds = max(max_lag_rounds, round_index - saved_rounds.setdefault((name, index), round_index))
+    return max_lag_rounds
+
+
+@pytest.mark.parametrize("peer_count", [5, 7])
+@pytest.mark.parametrize("settings", [{}, {"small_batch_policy": "hold"}])
+def test_lenders_that_train_on_publish_each_step_during_a_slow_upload(monkeypatch, peer_count, settings):
+    with record_sums() as recording:
+        swarm, names = create_fleet_with_slow_link(monkeypatch, peer_count, as_step=True, **settings)
+        swarm.network.hosts["slow"].bytes_per_s /= 3
+        train_until_released(swarm, names, 6, 20_000)
+        assert train_and_measure_lag(swarm, names, 8) <= 4
+        assert not swarm.devices[names[0]].state.replica.progress[0].manifest.get_stop(get_peer_id(swarm, "slow"))
+        assert swarm.run_rounds(240, lambda: are_published(swarm, ["slow"]))
+    assert recording.find_leaks(3) == []
+    assert (sum_counter(swarm, "overlapping_sums_refused"), sum_counter(swarm, "exposed_uploads")) == (0, 0)
+
+
+def test_a_loan_that_precedes_the_first_block_takes_later_steps(monkeypatch):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 5, as_step=True)
+    sent = record_messages(swarm)
+    train_until_released(swarm, names, 7, 20_000)
+    kinds = [body.collection.kind for *_, message in sent if isinstance(body := find_body(message), MemberRequest)]
+    assert {each.model_digest for each in kinds if each.has_lenders} == {0}
+    assert are_published(swarm, names) and not are_published(swarm, ["slow"])
+
+
+def test_a_lent_step_stays_lent_if_the_next_ones_exceed_its_extent(monkeypatch):
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 5, as_step=True)
+    swarm.run_rounds(6)
+    for name in names:
+        swarm.submit_update(name, {"w": np.full(20_000, 1e3)}, as_step=True)
+    swarm.run_rounds(3)
+    assert all(len(swarm.devices[name].state.replica.step_logs[0].entries) == 1 for name in names)
+    assert not count_published(swarm, names)
+    assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+def test_a_long_loan_does_not_block_that_of_another_slow_trainer(monkeypatch):
+    swarm, (first, second, *fast) = create_fleet(14)
+    classify_as_slow(monkeypatch, swarm, [first, second])
+    advance_batch = BatchTask.advance
+
+    def delay_first_loan(task):
+        if not (task._lenders and task._calls[0].contact.peer_id == get_peer_id(swarm, first)):
+            advance_batch(task)
+
+    monkeypatch.setattr(BatchTask, "advance", delay_first_loan)
+    submit_ones(swarm, first, as_step=True)
+    train_until_released(swarm, fast, 3)
+    submit_ones(swarm, second, as_step=True)
+    train_until_released(swarm, fast, 10)
+    assert are_published(swarm, [second]) and not are_published(swarm, [first])
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@pytest.mark.parametrize("as_step", [False, True])
+def test_an_upload_that_outlasts_the_retention_of_the_others_is_unmasked(monkeypatch, as_step):
+    monkeypatch.setattr(uploader, "_REFINEMENT_ROUNDS", 2)
+    swarm, names = create_fleet_with_slow_link(monkeypatch, 5, as_step=as_step)
+    assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
+    assert sum_counter(swarm, "exposed_uploads") == 0
+
+
+@expect_failure("H1000: a lent step is unpublished until the slow upload ends, unless its trainer saves another")
 def test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)
     assert swarm.run_rounds(4, lambda: are_published(swarm, names))

@@ -215,9 +215,10 @@ class SparseUploadSent:
 
 @dataclass(frozen=True, slots=True)
 class StepLent:
-    """The oldest step goes to a batch of slow trainers."""
+    """A step goes to a batch of slow trainers."""
 
     stripe_index: int
+    entry_index: int = 0
 
 
 @dataclass(frozen=True, slots=True)
@@ -486,8 +487,8 @@ def _apply_step_record(
             )
         case StepDropped(_, update_index):
             state.step_logs[index] = step_remainder.finish_sparse_uploads(log.drop_step(update_index, state.peer_id))
-        case StepLent():
-            state.step_logs[index] = log.lend_oldest()
+        case StepLent(_, entry_index):
+            state.step_logs[index] = log.lend_entry(entry_index)
         case StepBlockReplicated():
             state.step_logs[index] = log.mark_replicated()
         case StepBlockApplied(_, block, data, is_own):

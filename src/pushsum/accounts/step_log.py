@@ -226,8 +226,9 @@ class StepLog:
         count = self.origin_change_count + 1
         return replace(self.drop_remainder(), entries=entries, origin_change_count=count)
 
-    def lend_oldest(self) -> "StepLog":
-        return replace(self, entries=(replace(self.entries[0], is_lent=True), *self.entries[1:]))
+    def lend_entry(self, index: int) -> "StepLog":
+        lent = replace(self.entries[index], is_lent=True)
+        return replace(self, entries=(*self.entries[:index], lent, *self.entries[index + 1 :]))
 
     def mark_uploaded(self, author_id: int, start: int, stop: int, *, is_scaled: bool = False) -> "StepLog":
         """Note that an upload has the entries of `author_id` from `start` up to `stop`."""

@@ -7,6 +7,7 @@
 | UNMASKING | the seed of the last member's own mask | FINISHED; REFINING if the sum has wrapped |
 | REFINING | each refinement | FINISHED; once, REFINING |
 
+Lenders are asked for their masses only once the other members have uploaded.
 In the first two states, a late member counts as failed. Its upload may still arrive, but the sum of all uploads has the
 last member's own mask. So the aggregator cannot subtract the sum of the next attempt from it. In the other states
 this peer may know the sum of its members, so it only repeats a call, or ends the batch.
@@ -15,7 +16,7 @@ this peer may know the sum of its members, so it only repeats a call, or ends th
 import enum
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from dataclasses import replace
 
 import numpy as np
@@ -69,8 +70,11 @@ def _select_hidden_members(
 
 
 class BatchTask:
-    def __init__(self, context: Context, collection: Collection, members: Sequence[Contact]) -> None:
+    def __init__(
+        self, context: Context, collection: Collection, members: Sequence[Contact], lender_ids: Container[int] = ()
+    ) -> None:
         self._context = context
+        self._lender_ids = lender_ids
         self._collection = collection
         self._bounds = context.get_bounds(collection)
         self._attempt_count = 0
@@ -81,6 +85,8 @@ class BatchTask:
         # After INVITING: each member with its header and its request, and the sum of masked uploads.
         self._members: list[tuple[Contact, SumHeader, MassRequest]] = []
         self._masked_sum: MaskedSum | None = None
+        # In UPLOADING, those of `_members` that are called once the others have uploaded.
+        self._lenders: list[Contact] = []
         # From UNMASKING on: the zeros whose masks cancel those at both ends of the chain.
         self._closing_upload: MaskedUpload | None = None
         self.result: Sum | None = None
@@ -98,9 +104,11 @@ class BatchTask:
         while self._state not in (_State.INVITING, _State.FINISHED):
             remaining = [call.contact for call in self._calls if not call.is_finished or len(call.payloads) == 1]
             if self._masked_sum is not None and len(remaining) < len(self._calls):
-                self._repeat_batch(remaining)
+                self._repeat_batch(remaining + self._lenders)
             elif not all(call.is_finished for call in self._calls):
                 break
+            elif self._lenders:
+                self._request_lent_masses()
             elif self._state is _State.UNMASKING:
                 self._unmask_sum()
             else:
@@ -127,6 +135,7 @@ class BatchTask:
 
     def _invite_members(self, members: Sequence[Contact]) -> None:
         self._attempt_count += 1
+        self._lenders = []
         self._start_calls(_State.INVITING, [(each, MemberRequest(self._collection)) for each in members])
 
     def _try_resume_calls(self) -> bool:
@@ -231,7 +240,29 @@ class BatchTask:
                 masks = MaskPlan(batch_id, batch_format, keys[index], keys[index + 2])
             request = MassRequest(self._collection, update_count, masks, segment_counts[index])
             self._members.append((contact, reply.header, request))
-        self._start_calls(_State.UPLOADING, [(contact, request) for contact, _, request in self._members])
+        if batch_format is not None:
+            self._lenders = [contact for contact, _ in ring if contact.peer_id in self._lender_ids]
+        bodies = [(contact, request) for contact, _, request in self._members if contact not in self._lenders]
+        self._start_calls(_State.UPLOADING, bodies)
+
+    def _request_lent_masses(self) -> None:
+        finished, start_call = iter(self._calls), self._context.calls.start_call
+        self._calls = [
+            start_call(contact, request) if contact in self._lenders else next(finished)
+            for contact, _, request in self._members
+        ]
+        self._lenders = []
+
+    def _try_take_lent_header(self, index: int) -> bool:
+        """Take the header of the step that a lender has uploaded, and return whether the sum may have it."""
+        call, (contact, _, request) = self._calls[index], self._members[index]
+        if not (self._collection.kind.has_lenders and isinstance(reply := call.reply, MemberReply)):
+            return True
+        others = self._members[:index] + self._members[index + 1 :]
+        self._members[index] = contact, reply.header, request
+        return self._is_permitted(call) and not any(
+            reply.header.manifest.overlaps(each.manifest) for _, each, _ in others
+        )
 
     def _form_ring(self) -> tuple[list[tuple[Contact, MemberReply]], bytes | None]:
         """Return the members whose uploads can be added, and the format of their masks unless they have none."""
@@ -292,12 +323,15 @@ class BatchTask:
 
     def _add_uploads(self) -> None:
         masked_sum, total = self._masked_sum, Sum()
-        for call, (_, header, _) in zip(self._calls, self._members, strict=True):
+        for index, call in enumerate(self._calls):
             if len(call.payloads) != 1:
                 continue
+            if self._state is _State.UPLOADING and not self._try_take_lent_header(index):
+                self._repeat_batch([each.contact for each in self._calls if each is not call])
+                return
             try:
                 if masked_sum is None:
-                    total += Sum(header, decode_mass(call.payloads[0], self._bounds))
+                    total += Sum(self._members[index][1], decode_mass(call.payloads[0], self._bounds))
                 else:
                     add = masked_sum.add_upload if self._state is _State.UPLOADING else masked_sum.add_refinement
                     add(call.payloads[0])

@@ -219,6 +219,8 @@ class Tasks:
         self._metric_batches: deque[BatchTask] = deque(maxlen=_MAX_METRIC_BATCH_COUNT)
         # By collection id, the `BatchTask.late_member_ids` of this peer's recent batches.
         self.late_member_ids = BoundedDict[int, list[int]](_MAX_TASK_COUNT)
+        # By collection id, the fast members of this peer's recent loans. An owner is the aggregator of a single batch.
+        self.lender_ids = BoundedDict[int, set[int]](_MAX_TASK_COUNT)
 
     @property
     def is_summing_metrics(self) -> bool:
@@ -254,9 +256,9 @@ class Tasks:
             self.start_holder(replace(body, batches=batches, holders=tuple(map(resolve, body.holders))))
             request.send_reply(Confirmation())
         elif len(batches) == 1:
-            self._sums.append(
-                (task := BatchTask(context, body.collection, batches[0].members), request, body.collection)
-            )
+            lender_ids = self.lender_ids.pop(body.collection.collection_id, set())
+            task = BatchTask(context, body.collection, batches[0].members, lender_ids)
+            self._sums.append((task, request, body.collection))
             if body.collection.metric_layout is not None:
                 self._metric_batches.append(task)
         else:

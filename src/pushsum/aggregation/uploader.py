@@ -4,6 +4,8 @@ author <-- MemberRequest -- aggregator      replies with the header of its entri
 author <-- MassRequest ---- aggregator      commits the upload, and replies with the masked mass
 author <-- MassRequest ---- aggregator      only the last member: replies with the seed of its own mask
 author <-- MassRequest ---- aggregator      only if the sum has wrapped: replies with a refinement of that mass
+
+A lender gets its first MassRequest only after the slow members' uploads, and until then may promise a later step.
 """
 
 import hashlib
@@ -16,10 +18,10 @@ from pushsum.base.arrays import Float64Array
 from pushsum.codec.exact import encode_exact
 from pushsum.codec.fixed_point import FixedPoint, Segments, convert_to_fixed_point
 from pushsum.codec.low_bits import fill_low_bits
-from pushsum.codec.masked_sums import MaskedUpload, measure_extent, read_grid_exponents
+from pushsum.codec.masked_sums import MaskedUpload, contains_extent, measure_extent, read_grid_exponents, widen_extent
 from pushsum.codec.masking import MaskKeys
 from pushsum.roster.context import Context
-from pushsum.rpc.calls import Request
+from pushsum.rpc.calls import Request, RequestState
 from pushsum.wire.messages.batches import MaskPlan, MassRequest, MemberReply
 from pushsum.wire.messages.collections import Collection, UploadKind
 from pushsum.wire.messages.handover import Confirmation
@@ -58,6 +60,28 @@ class Upload:
     record_exposure: Callable[[], None] = lambda: None
     # The `own_steps` of `fill_low_bits`. Without them, the sum has exactly `mass`.
     grid_steps: tuple[float, ...] = ()
+    # Whether a later step may replace it until it is sent.
+    is_lent: bool = False
+
+
+@dataclass(frozen=True, slots=True)
+class _Promise:
+    collection: Collection
+    reply: MemberReply
+    # It has no float64 masses, since `mass` usually takes a quarter of their memory.
+    upload: Upload
+    mass: FixedPoint
+
+
+@dataclass(slots=True)
+class _SentUpload:
+    # It outlasts `upload`, since the slowest member decides when the batch is unmasked.
+    masks: MaskPlan
+    # For refinements, until some rounds after `active_at`.
+    upload: MaskedUpload | None
+    # None once its reply is no longer being downloaded.
+    request: Request[CallBody] | None
+    active_at: float
 
 
 class Uploader:
@@ -70,10 +94,9 @@ class Uploader:
         self._context = context
         self._get_keys = get_keys
         self._sources = sources
-        # Each upload without its float64 masses, and its integers, which usually take a quarter of the memory.
-        self._promised: dict[_Queue, tuple[Collection, Upload, FixedPoint]] = {}
-        # The last masked upload of each queue, and the time until which it is kept for refinements.
-        self._sent: dict[_Queue, tuple[MaskPlan, MaskedUpload, float]] = {}
+        self._promised: dict[_Queue, _Promise] = {}
+        # The last masked upload of each queue.
+        self._sent: dict[_Queue, _SentUpload] = {}
         # The `collector_id` and the `sequence_number` of each queue's last invitation.
         self._latest: dict[_Queue, tuple[int, int]] = {}
         # By lane, the manifest of the last invitation, and how many earlier ones have had any of its entries.
@@ -86,7 +109,14 @@ class Uploader:
         return lane in self._uploaded and self._uploaded[lane].overlaps(manifest)
 
     def remove_expired_uploads(self) -> None:
-        self._sent = {queue: each for queue, each in self._sent.items() if self._context.clock.now < each[2]}
+        clock = self._context.clock
+        for each in self._sent.values():
+            if each.request is not None and each.request.state is RequestState.ANSWERED:
+                each.active_at = clock.now
+            else:
+                each.request = None
+            if clock.now >= each.active_at + _REFINEMENT_ROUNDS * clock.period_s:
+                each.upload = None
 
     def handle_member_request(self, request: Request[CallBody], collection: Collection) -> None:
         # A peer that resumes after a pause may still run a collection that its owner has given up.
@@ -100,17 +130,27 @@ class Uploader:
         if upload is None or not _fits_collection(upload.kind, collection.kind):
             request.refuse()
             return
-        bounds = self._context.get_bounds(collection)
-        mass = upload.integers or convert_to_fixed_point(upload.mass, Segments(bounds))
-        extent = upload.extent or measure_extent(mass, bounds)
-        self._promised[_get_queue(collection)] = collection, replace(upload, mass=create_zero_mass(), terms=()), mass
+        promise = self._create_promise(collection, upload)
+        if upload.is_lent:
+            extent = widen_extent(promise.reply.extent, self._context.get_bounds(collection))
+            promise = replace(promise, reply=replace(promise.reply, extent=extent))
+        self._promised[_get_queue(collection)] = promise
         manifest, count = self._invited.get(collection.kind.lane, (Manifest(), 0))
         count = count + 1 if manifest.overlaps(upload.header.manifest) else 0
         self._invited[collection.kind.lane] = upload.header.manifest, count
-        reply = MemberReply(
-            upload.header, upload.has_update, self._get_keys().public_key, extent, upload.updated_segments
-        )
-        request.send_reply(replace(reply, may_wait=count < _MAX_DECLINED_INVITATION_COUNT))
+        request.send_reply(replace(promise.reply, may_wait=count < _MAX_DECLINED_INVITATION_COUNT))
+
+    def try_replace_promise(self, collection: Collection, upload: Upload) -> bool:
+        """Promise `upload` instead of the unsent one for `collection`, if only the header of its reply would differ."""
+        previous = self._promised.get(_get_queue(collection))
+        if previous is None or previous.collection != collection or not _fits_collection(upload.kind, collection.kind):
+            return False
+        promise, reply = self._create_promise(collection, upload), previous.reply
+        has_same_segments = (upload.has_update, upload.updated_segments) == (reply.has_update, reply.updated_segments)
+        bounds = self._context.get_bounds(collection)
+        if is_replaced := has_same_segments and contains_extent(reply.extent, promise.reply.extent, bounds):
+            self._promised[_get_queue(collection)] = replace(promise, reply=replace(reply, header=upload.header))
+        return is_replaced
 
     def handle_mass_request(self, request: Request[CallBody], body: MassRequest) -> bool:
         """Answer `request`, and return whether the answer is an upload."""
@@ -119,10 +159,11 @@ class Uploader:
         if body.refinement is not None or body.is_unmasking:
             self._complete_upload(request, body)
             return False
-        if queue not in self._promised or self._promised[queue][0] != body.collection:
+        if queue not in self._promised or self._promised[queue].collection != body.collection:
             request.refuse()
             return False
-        _, upload, mass = self._promised.pop(queue)
+        promise = self._promised.pop(queue)
+        upload, mass = promise.upload, promise.mass
         is_full = body.masks is not None and body.update_count >= context.settings.min_aggregation_count
         is_hidden = is_full and body.segment_update_count >= context.settings.min_aggregation_count
         may_upload = is_hidden if context.settings.small_batch_policy == "hold" else is_full
@@ -137,9 +178,9 @@ class Uploader:
                 exponents = read_grid_exponents(body.masks.batch_format, bounds)
                 mass = fill_low_bits(mass, bounds, upload.grid_steps, exponents, b"".join(seeds))
             masked = MaskedUpload(mass, bounds, body.masks.batch_format, seeds)
-            self._sent[queue] = body.masks, masked, context.clock.now + _REFINEMENT_ROUNDS * context.clock.period_s
+            self._sent[queue] = _SentUpload(body.masks, masked, request, context.clock.now)
             data = masked.encode()
-        request.send_reply(Confirmation(), [data])
+        request.send_reply(promise.reply if upload.is_lent else Confirmation(), [data])
         context.counters.update(["uploads", "shares_sent"])
         context.counters["aggregated_uploads"] += upload.has_update and is_hidden
         if upload.has_update and body.masks is not None:
@@ -157,17 +198,24 @@ class Uploader:
             context.counters["unmasked_join_uploads"] += 1
         return True
 
+    def _create_promise(self, collection: Collection, upload: Upload) -> _Promise:
+        bounds = self._context.get_bounds(collection)
+        mass = upload.integers or convert_to_fixed_point(upload.mass, Segments(bounds))
+        extent, public_key = upload.extent or measure_extent(mass, bounds), self._get_keys().public_key
+        reply = MemberReply(upload.header, upload.has_update, public_key, extent, upload.updated_segments)
+        return _Promise(collection, reply, replace(upload, mass=create_zero_mass(), terms=()), mass)
+
     def _complete_upload(self, request: Request[CallBody], body: MassRequest) -> None:
-        masks, upload, _ = self._sent.get(_get_queue(body.collection), (None, None, 0.0))
-        if masks is None or upload is None or masks != body.masks:
+        sent, refinement = self._sent.get(_get_queue(body.collection)), body.refinement
+        if sent is None or sent.masks != body.masks:
             request.refuse()
-        elif (refinement := body.refinement) is not None:
-            data = upload.encode_refinement(refinement.refinement_index, refinement.frame_bitmap)
+        elif refinement is not None and sent.upload is not None:
+            data = sent.upload.encode_refinement(refinement.refinement_index, refinement.frame_bitmap)
             request.send_reply(Confirmation(), [data])
-        elif masks.next_key:
+        elif refinement is not None or sent.masks.next_key:
             request.refuse()
         else:
-            request.send_reply(Confirmation(), [self._derive_seeds(masks)[0]])
+            request.send_reply(Confirmation(), [self._derive_seeds(sent.masks)[0]])
 
     def _derive_seeds(self, masks: MaskPlan) -> tuple[bytes, bytes]:
         """The last member's own seed is hashed, since it contains a secret that later batches use too."""

@@ -70,6 +70,7 @@ _MAGNITUDE_LIMITS = np.array(
 )
 # Rejection sampling of a digit from 16 bits then discards less than a fifth of the words.
 _MAX_RADIX_BITS = 14
+_SHORT_MARGIN_BITS = 3
 
 
 class _Group(NamedTuple):
@@ -119,6 +120,29 @@ def build_spread_extent(exponents: Array, spreads: Array) -> bytes:
     MAX_PEAK_RATIO. Spreads and bounds are rounded up to powers of 2 ** (1 / 8).
     """
     return _pack_extent(exponents, _find_spread_levels(spreads))
+
+
+def widen_extent(extent: bytes, bounds: Bounds) -> bytes:
+    """Return an extent that also contains those of somewhat smaller or larger values. Short segments get more bits."""
+    rows = []
+    for (exponent, level), length in zip(_EXTENT_ROW.iter_unpack(extent), np.diff(bounds).tolist(), strict=True):
+        bit_count = 1 if length >= _FRAME_SIZE else _SHORT_MARGIN_BITS
+        # A spread keeps its grid, which is that of a projection. A level is an eighth of a bit.
+        grid_bit_count, level_count = (0, 4 * bit_count) if level >= _SPREAD_FLAG else (bit_count, 16 * bit_count)
+        has_margin = 0 < level % _SPREAD_FLAG < len(_MAGNITUDE_LIMITS) - level_count
+        if has_margin and exponent - grid_bit_count >= MIN_EXPONENT:
+            exponent, level = exponent - grid_bit_count, level + level_count
+        rows.append(_EXTENT_ROW.pack(exponent, level))
+    return b"".join(rows)
+
+
+def contains_extent(outer: bytes, inner: bytes, bounds: Bounds) -> bool:
+    """Return whether every format that is planned for the extent `outer` holds values with the extent `inner`."""
+    pairs = zip(*(_parse_extent(each, len(bounds) - 1) for each in (outer, inner)), strict=True)
+    return all(
+        not limit or (is_spread == is_outer_spread and exponent >= grid and limit << (exponent - grid) <= outer_limit)
+        for (grid, outer_limit, is_outer_spread), (exponent, limit, is_spread) in pairs
+    )
 
 
 def plan_format(extents: Sequence[bytes], bounds: Bounds, common_rms: Sequence[float] = ()) -> bytes | None:

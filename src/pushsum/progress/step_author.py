@@ -1,6 +1,7 @@
 """The trainer's side of one stripe: it offers and uploads its steps."""
 
 import math
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import partial, reduce
 from itertools import takewhile
@@ -56,18 +57,23 @@ _COMPRESSED_STEP_RATIO = 0.25
 MAX_UPLOAD_STEP_COUNT = 16
 # A stripe whose live owner has written no step block for this long probably lacks the offers for a full batch.
 _STARVED_ROUNDS = 6
+# A step that has been lent for this long is replaced by the next. Each replacement publishes a step of an older base.
+_LOAN_REPLACEMENT_ROUNDS = 2
 
 
 @dataclass(frozen=True, slots=True)
 class _Loan:
-    """The first entry of the log is in a batch of slow trainers, and later ones pass it."""
+    """An entry is promised to a batch of slow trainers. It is the first of the log, or follows the one it replaced."""
 
-    collection_id: int
+    collection: Collection
     update_indexes: IndexRange
+    lent_at: float
     # It is offered again from this time on, unless the heartbeat shows that the batch is still running.
     until: float
     # No other owner settles the batch.
     owner_incarnation: int | None
+    # Those of the last step that was tried as a replacement.
+    tried_indexes: IndexRange | None = None
 
 
 class StepAuthor:
@@ -123,7 +129,8 @@ class StepAuthor:
         return clock.local_time >= max(self._unchanged_since, entries[-1].saved_at) + _STARVED_ROUNDS * clock.period_s
 
     def list_unlent_entries(self) -> tuple[StepEntry, ...]:
-        return self.log.entries[self._count_lent_entries() :]
+        lent_index = self._find_lent_index()
+        return tuple(each for index, each in enumerate(self.log.entries) if index != lent_index)
 
     def save_step(
         self,
@@ -186,7 +193,7 @@ class StepAuthor:
             self._loan = None
         if route is None or self._replica.synced_at is None or context.state.is_forked:
             return None
-        entries, _, header = self._select_entries(self._count_lent_entries())
+        entries, _, header = self._select_unlent_entries()
         previous = self._find_previous_cohort()
         self._save_training_weight(max(route.heartbeat.training_weight, previous.weight))
         if not (offerer.is_stopping or context.clock.is_due(self._offer_at)):
@@ -207,8 +214,8 @@ class StepAuthor:
 
     def prepare_upload(self, collection: Collection) -> Upload | None:
         self._announcer.record_invitation()
-        is_repeated = self._loan is not None and self._loan.collection_id == collection.collection_id
-        if self._context.state.is_forked or (is_repeated and not self._count_lent_entries()):
+        is_repeated = self._loan is not None and self._loan.collection.collection_id == collection.collection_id
+        if self._context.state.is_forked or (is_repeated and self._find_lent_index() is None):
             return None
         # A collector invites an author again only after the earlier collection has ended without its step.
         is_retry = [(each.update_indexes, collection.collector_id) for each in self.log.entries] == [self._tried]
@@ -219,17 +226,50 @@ class StepAuthor:
             clock, indexes, route = self._context.clock, self.log.entries[0].update_indexes, self._tracker.route
             until = clock.now + clock.staleness_limit_s / 2
             owner_incarnation = route.heartbeat.owner.incarnation if route else None
-            self._loan, is_repeated = _Loan(collection.collection_id, indexes, until, owner_incarnation), True
-            self._context.save_record(StepLent(self._stripe.index))
+            self._loan, is_repeated = _Loan(collection, indexes, clock.now, until, owner_incarnation), True
+            self._lend_entry(0)
         entries, part, header = (
-            self._select_entries(0, 1) if is_repeated else self._select_entries(self._count_lent_entries())
+            self._select_entries(self._find_lent_index() or 0, 1) if is_repeated else self._select_unlent_entries()
         )
         if part is None:
             return None
         self._unsent_indexes = None
+        return self._build_upload(collection, entries, part, header)
+
+    def replace_lent_step(self, try_replace_promise: Callable[[Collection, Upload], bool]) -> None:
+        """Lend a new step in place of one that has waited for a slow upload, so that the latter can be published."""
+        context, loan, unsent = self._context, self._loan, self._unsent_indexes
+        if loan is None or loan.tried_indexes == unsent:
+            return
+        if [each.update_indexes for each in self.log.entries] != [loan.update_indexes, unsent]:
+            return
+        self._loan = loan = replace(loan, tried_indexes=unsent)
+        if context.clock.now < loan.lent_at + _LOAN_REPLACEMENT_ROUNDS * context.clock.period_s:
+            return
+        entries, part, header = self._select_entries(1, 1)
+        # `StepsUploaded` changes a scaled entry, whose commit would then fail.
+        if part is None or context.state.is_forked or entries != self._limit_entries(entries):
+            return
+        upload = self._build_upload(loan.collection, [replace(entries[0], is_lent=True)], part, header)
+        if upload is not None and try_replace_promise(loan.collection, upload):
+            self._loan = replace(loan, update_indexes=entries[0].update_indexes, lent_at=context.clock.now)
+            self._unsent_indexes = None
+            self._lend_entry(1)
+
+    def _lend_entry(self, index: int) -> None:
+        """The entry counts as uploaded, since it must not become stale while the slow members upload."""
+        self._context.save_record(StepLent(self._stripe.index, index))
+        if self._may_upload(entry := self.log.entries[index]):
+            self._mark_uploaded([entry])
+
+    def _build_upload(
+        self, collection: Collection, entries: list[StepEntry], part: Part, header: SumHeader
+    ) -> Upload | None:
         if (encoded := self._compute_mass(entries, header, collection.kind.projection)) is None:
             return None
         (values, extent), kind = encoded, self._create_kind()
+        if not collection.kind.model_digest and self._has_branch_of_loan_owner(collection):
+            kind = replace(kind, model_digest=0)
         integers = values if isinstance(values, FixedPoint) else None
         segments = Segments(self._context.get_bounds(collection))
         mass = values.compute_values(segments) if isinstance(values, FixedPoint) else values
@@ -242,6 +282,7 @@ class StepAuthor:
         upload = Upload(kind, header, mass, self._has_update(entries), commit, terms, updated, extent, integers)
         return replace(
             upload,
+            is_lent=collection.kind.has_lenders and entries[0].is_lent,
             record_exposure=partial(self._record_exposure, [each.update_indexes[1] for each in entries]),
             grid_steps=self._list_own_steps(self._limit_entries(entries), collection.kind.projection),
         )
@@ -311,11 +352,14 @@ class StepAuthor:
             if has_changed and not entries[0].is_lent:
                 return False
             self._context.save_record(SparseUploadSent(self._stripe.index, SparseUpload(saved[0].stop, projection)))
-        if not all(each.upload_stop for each in saved):
-            entry_id = EntryId(saved[0].author_id, saved[0].stop - 1, saved[-1].stop)
+        self._mark_uploaded(saved)
+        return True
+
+    def _mark_uploaded(self, entries: list[StepEntry]) -> None:
+        if not all(each.upload_stop for each in entries):
+            entry_id = EntryId(entries[0].author_id, entries[0].stop - 1, entries[-1].stop)
             for stripe in self._context.state.stripes:
                 self._context.save_record(StepsUploaded(stripe.index, entry_id))
-        return True
 
     def _compute_mass(
         self, entries: list[StepEntry], header: SumHeader, projection: Projection | None
@@ -383,14 +427,24 @@ class StepAuthor:
         weight_units = max(entry.weight_units for entry in self._limit_entries(entries))
         return entries, part, SumHeader(Manifest.from_parts([part]), weight_units)
 
-    def _count_lent_entries(self) -> int:
-        loan, entries = self._loan, self.log.entries
-        return int(loan is not None and bool(entries) and entries[0].update_indexes == loan.update_indexes)
+    def _select_unlent_entries(self) -> tuple[list[StepEntry], Part | None, SumHeader]:
+        lent_index = self._find_lent_index()
+        return self._select_entries(0, lent_index) if lent_index else self._select_entries(int(lent_index == 0))
+
+    def _find_lent_index(self) -> int | None:
+        indexes = [each.update_indexes for each in self.log.entries[:2]] if self._loan else []
+        return indexes.index(self._loan.update_indexes) if self._loan and self._loan.update_indexes in indexes else None
+
+    def _has_branch_of_loan_owner(self, collection: Collection) -> bool:
+        """A loan that precedes the swarm's first block names no origin, and is added to its owner's branch."""
+        writer_ids = {each.header.head.writer_id for each in self._replica.progress.branches.values()}
+        loan = self._loan
+        return loan is not None and loan.collection == collection and writer_ids == {loan.owner_incarnation}
 
     def _has_loan_ended(self, loan: _Loan) -> bool:
         route = self._tracker.route
         has_other_owner = route is not None and route.heartbeat.owner.incarnation != loan.owner_incarnation
-        is_running = route is not None and loan.collection_id in route.heartbeat.loan_ids
+        is_running = route is not None and loan.collection.collection_id in route.heartbeat.loan_ids
         return has_other_owner or (not is_running and self._context.clock.is_due(loan.until))
 
     def _has_unusable_rest(self) -> bool:

@@ -386,7 +386,8 @@ class StepWriter(Collector):
     def _draw_lenders(self, fast: list[EntryOffer], needed_count: int) -> list[EntryOffer]:
         """Return the offers that fill a batch of slow trainers now, if any. They leave a full batch, or none."""
         context, candidates = self._context, [each for each in fast if each.may_lend and not each.is_stopping]
-        if len(candidates) < needed_count or self._has_loan:
+        is_loan_recent = context.clock.now < self._lent_at + _LOAN_INTERVAL_ROUNDS * context.clock.period_s
+        if len(candidates) < needed_count or (self._has_loan and is_loan_recent):
             return []
         count = min(needed_count + _SPARE_LENDER_COUNT, len(candidates))
         if len(fast) - count > context.settings.min_aggregation_count:
@@ -405,6 +406,8 @@ class StepWriter(Collector):
         projection = plan_projection(self._context.state, self._stripe_index, levels, max_weight, divisor)
         draft = super()._open_draft(kind, offers)
         draft.collection = replace(draft.collection, kind=replace(kind, has_lenders=has_lenders, projection=projection))
+        if has_lenders:
+            self._tasks.lender_ids.put(draft.collection.collection_id, {each.author.peer_id for each in fast})
         is_large = sum(each.has_update for each in offers) >= _MIN_RESERVE_BATCH_COUNT * self._batch_size
         draft.has_reserve = is_large and self._is_steady and kind.needs_full_batch
         return draft

@@ -50,7 +50,10 @@ class Refinement:
 
 @dataclass(frozen=True, slots=True)
 class MassRequest:
-    """Asks a member for the mass of its `MemberReply`, as the payload of a `Confirmation`."""
+    """Asks a member for the mass of its `MemberReply`, as the payload of a `Confirmation`.
+
+    A lender replies with the `MemberReply` of the step that it uploads, which may be a later one.
+    """
 
     collection: Collection
     # The members of the batch that have updates.
