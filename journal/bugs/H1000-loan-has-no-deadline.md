@@ -18,13 +18,14 @@ A step that has been promised for 2 rounds is replaced by its author's next, and
 
 | Real processes, in runs that had a loan | Before | After |
 |---|---|---|
-| Rounds until the first fast steps are published | 17.9, 67.4, 74.3, 114, over 120 | 8.6 to 13.9 in eight runs |
+| Rounds until the first fast steps are published | 17.9, 67.4, 74.3, 114, over 120 | 8.6 to 13.9 |
 | Greatest age of a later unpublished step, in rounds | As long as the loan | 0.6 to 4.5 |
 
 Most of the first 9 to 14 rounds pass before the loan, in the batch that finds the member late.
 In 76 simulated swarms whose loans were stretched to up to 11 rounds, with 186 kills and pauses, 1,255 steps were replaced, and the step oracle found no violation. On 16 of them, 8 uploads were exposed against 9 before, and no sum overlapped another, against 2.
 
-**Cost.** An upload of a batch with lenders has 2 more bits a value, or half a bit if compressed, and 6 or 1.5 in segments of under 4,096 values; that is computed, and not measured.
+**Cost.** `benchmarks/step_latency.py steady` with 24 peers, a tenth of them on slow links, made 0.90 and 0.92 steps a round with two seeds, both before and after, for 1.50 and 1.46 MB a peer and round against 1.48.
+An upload of a batch with lenders has 2 more bits a value, or half a bit if compressed, and 6 or 1.5 in segments of under 4,096 values; that is computed, and not measured.
 The lenders' uploads follow the slow one instead of overlapping it. A lender that vanishes meanwhile makes the slow member upload again. Each replacement publishes a step that is about 3 rounds old.
 
 **What remains.** The newest step of a lender waits for the slow upload if its author saves no other, or only steps outside the extent.

@@ -162,6 +162,18 @@ def test_an_upload_that_outlasts_the_retention_of_the_others_is_unmasked(monkeyp
     assert sum_counter(swarm, "exposed_uploads") == 0
 
 
+def test_a_lone_slow_upload_stops_no_trainer_at_the_end_of_a_term(monkeypatch):
+    monkeypatch.setattr(Pace, "is_slow", False)
+    swarm, names = create_fleet(7, 20_000)
+    add_peer(swarm, "slow", None, link_slowdown=100, is_dial_only=True)
+    wait_until(swarm, lambda: swarm.devices["slow"].get_status().is_current, max_rounds=20)
+    swarm.network.links = replace(swarm.network.links, model_scale=25.0)
+    swarm.network.hosts["slow"].bytes_per_s /= 8
+    submit_noise(swarm, ["slow"], 20_000, as_step=True)
+    swarm.run_rounds(2)
+    assert train_and_measure_lag(swarm, names, 30) <= 4
+
+
 @expect_failure("H1000: a lent step is unpublished until the slow upload ends, unless its trainer saves another")
 def test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)

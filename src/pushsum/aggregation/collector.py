@@ -46,6 +46,8 @@ _SLOW_TIMEOUTS = 3.75
 _KEPT_BATCH_TIMEOUTS, _RETRY_TIMEOUTS, _MAX_RETRY_COUNT = 0.6, 1.8, 4
 # Added if an author needs a tunnel, which follows a failed punch.
 _ROUTE_TIMEOUTS = 0.2
+# An owner that is about to pass its role on starts no round for this long while a few authors upload.
+_MAX_DRAIN_ROUNDS = 3
 # An author that has not been invited repeats its offer sooner than this.
 _OFFER_ROUNDS = 2.5
 # A block of a few updates costs as much as one of all. So from this many members, collections of one kind with less
@@ -145,7 +147,7 @@ class Collector:
         # An author could add one entry to two epochs, since it needs no invitation.
         if self._drafts and self._tasks.epochs is not None:
             return
-        if is_draining and not any(each.is_slow for each in self._drafts):
+        if is_draining and not any(each.is_slow or self._is_straggling(each) for each in self._drafts):
             return
         first_at = self._find_first_offer_time()
         if not is_alone and not (self._is_round_due(first_at) and clock.is_due(self._recheck_at)):
@@ -175,6 +177,11 @@ class Collector:
 
     def _is_full(self, *, is_slow: bool) -> bool:
         return sum(each.is_slow == is_slow for each in self._drafts) >= _MAX_DRAFT_COUNT
+
+    def _is_straggling(self, draft: BlockDraft) -> bool:
+        """Return whether more authors wait for `draft` than it has. So few have no others beside which to be late."""
+        clock, is_minority = self._context.clock, len(draft.author_ids) < min(len(self._pending), self._batch_size)
+        return is_minority and clock.is_due(draft.opened_at + _MAX_DRAIN_ROUNDS * clock.period_s)
 
     def _add_offer(self, offer: EntryOffer, offered_at: float) -> None:
         peer_id = offer.author.peer_id
