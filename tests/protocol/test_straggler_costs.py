@@ -174,6 +174,24 @@ def test_a_lone_slow_upload_stops_no_trainer_at_the_end_of_a_term(monkeypatch):
     assert train_and_measure_lag(swarm, names, 30) <= 4
 
 
+def test_a_slow_step_whose_lenders_restart_gets_new_ones(monkeypatch):
+    swarm, (slow, *fast) = create_fleet(6)
+    classify_as_slow(monkeypatch, swarm, [slow])
+    train_rounds(swarm, fast, 2)
+    advance_batch = BatchTask.advance
+    with monkeypatch.context() as patch:
+        patch.setattr(BatchTask, "advance", lambda task: None if task._lenders else advance_batch(task))
+        submit_ones(swarm, slow, as_step=True)
+        train_until_released(swarm, fast, 3)
+        for name in fast:
+            restart_peer(swarm, name)
+        train_until_released(swarm, fast, 4)
+    assert not are_published(swarm, [slow])
+    train_until_released(swarm, fast, 8)
+    assert are_published(swarm, [slow])
+    assert swarm.devices[slow].get_status().counters.get("exposed_uploads", 0) == 0
+
+
 @expect_failure("H1000: a lent step is unpublished until the slow upload ends, unless its trainer saves another")
 def test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)

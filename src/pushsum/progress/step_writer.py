@@ -408,6 +408,9 @@ class StepWriter(Collector):
         draft.collection = replace(draft.collection, kind=replace(kind, has_lenders=has_lenders, projection=projection))
         if has_lenders:
             self._tasks.lender_ids.put(draft.collection.collection_id, {each.author.peer_id for each in fast})
+            if sum(each.has_update for each in offers) >= self._min_count:
+                # Lenders can stop at any time during the slow upload.
+                draft.collection = replace(draft.collection, min_update_count=self._min_count)
         is_large = sum(each.has_update for each in offers) >= _MIN_RESERVE_BATCH_COUNT * self._batch_size
         draft.has_reserve = is_large and self._is_steady and kind.needs_full_batch
         return draft
