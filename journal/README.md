@@ -4,7 +4,7 @@ One entry for each key design decision: the problem, the options tried with thei
 choice. Entries describe the commits that they name. The commits that built labelled shares were squashed, so entries on that work name none. The current figures are in [the docs](../docs/performance.md).
 
 [`bugs/`](bugs) has one entry for each bug, fixed or open. In an id, L is lost data, W a wrong answer, H a hang or crash, P a
-privacy or security hole, and N a bug that was found during a redesign that was dropped.
+privacy or security hole, N a bug that was found during a redesign that was dropped, and K a limit that the docs had stated.
 
 [Labelled shares](labelled-shares.md) are today's protocol. They replaced [persistent groups](persistent-groups.md), the protocol of 0.2 to 0.4, whose last commit is 1d0bd08.
 Those had replaced the protocol of 0.1. An entry marked *replaced* describes a design that is gone. One marked *partly replaced* was written for such a design,

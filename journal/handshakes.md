@@ -1,6 +1,6 @@
 # Which connections does a peer need to open?
 
-**Problem.** With 20,000 real public trainers, each peer made 160 handshakes in 28 rounds, at about 4 ms of CPU each, and a seed held up to 15,000 connections (K26). With 2,000 behind NAT, a round made 0.60 steps.
+**Problem.** With 20,000 real public trainers, each peer made 160 handshakes in 28 rounds, at about 4 ms of CPU each, and a seed held up to 15,000 connections ([K26](bugs/K26-hot-spots.md)). With 2,000 behind NAT, a round made 0.60 steps.
 
 All figures below are from the simulator, with 160 trainers, five dedicated seeds and one stripe, over 12 rounds. Each is one run.
 

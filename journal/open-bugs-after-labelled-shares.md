@@ -48,7 +48,7 @@ still exist. Paths are under `tests/`.
 | [W181](bugs/W181-stale-peer-suspends.md) | A stale peer that suspends enters at once | Closed | `protocol/test_staleness.py::test_a_stale_peer_in_a_handover_pulls_nothing_back`. |
 | [W201](bugs/W201-optimizer-reload-resets-copies.md) | Optimizer state from another run loses its copies' lead | Open | The cause is in the trainer, not in the protocol. |
 | [W202](bugs/W202-own-update-negative.md) | A lost owner's update counts negatively | Closed | `protocol/test_stopped_owner.py::test_no_update_counts_negatively_after_an_owner_with_its_own_update_has_stopped`. |
-| [W216](bugs/W216-step-weight-after-restart.md) | Steps count too much after `step_weight` grows | Partly closed | `protocol/test_step_mean.py::test_step_weights_that_grow_together_without_an_announcement_give_the_mean`. First steps in different blocks are corrected only if their authors weigh over 8 times their joined weight. |
+| [W216](bugs/W216-step-weight-after-restart.md) | Steps count too much after `step_weight` grows | Fixed later | `protocol/test_step_mean.py::test_step_weights_that_grow_together_without_an_announcement_give_the_mean`. [The divisor](divisor.md) now corrects first steps in different blocks too. |
 | [W231](bugs/W231-publish-to-dropped-members.md) | A light owner's wait returns without its update | Closed | `protocol/test_interrupted_updates.py::test_the_wait_of_a_light_owner_returns_its_whole_update_although_its_block_is_undelivered`. |
 | [W236](bugs/W236-restored-pytree-state.md) | Optimizer state that is restored without its weights undoes or repeats updates | Open | The cause is in the trainer, not in the protocol. |
 | [W238](bugs/W238-training-makes-up-for-checkpoint.md) | Training after the restore of an old checkpoint repeats the swarm's | Open | The cause is in the trainer, not in the protocol. |
@@ -59,9 +59,9 @@ still exist. Paths are under `tests/`.
 | [P4](bugs/P4-sealed-upload-skips-hmac.md) | There is no defense against a modified enrolled peer | Open | The design assumes that enrolled peers follow the protocol. |
 | [H1](bugs/H1-slow-convergence.md) | Convergence can take over 60 rounds | Open | Slow peers, full links and `hold` still miss the bound. |
 | [H2](bugs/H2-lasting-overload.md) | Pauses cause extra handshakes | Open | A pause longer than the timeout still closes connections. |
-| [H3](bugs/H3-handover-overruns.md) | `suspend` misses its deadline on full links | Open | Its test has passed since polls stopped repeating queued replies. Nobody has checked its other causes. |
+| [H3](bugs/H3-handover-overruns.md) | `suspend` misses its deadline on full links | Open | It waits for the running batch and its own. |
 | [H5](bugs/H5-version-split.md) | Revocations do not cross protocol versions | Fixed later | A peer exchanges lists in the other version, as a client. |
-| [H7](bugs/H7-spent-budget.md) | A handover can time out on a spent budget | Open | Other peers' requests are paid from the same limit. No test covers it. |
+| [H7](bugs/H7-spent-budget.md) | A handover can time out on a spent budget | Open | Other peers' requests are paid from the same limit. |
 | [H8](bugs/H8-idle-dials.md) | Join records grow without bound | Open | The join of a peer that has left is never removed. |
 | [H19](bugs/H19-step-wait-takes-13-rounds.md) | A step waits for members that have stopped | Partly closed | `protocol/test_exposure.py::test_idle_time_before_a_run_does_not_delay_its_last_step`. A step that needs a full batch, as on a budget, still waits until enough trainers return. |
 | [H24](bugs/H24-leave-exceeds-reserve.md) | `leave` does not fit a budget's reserve | Closed | `peer/test_budget.py::test_the_reserve_pays_for_a_leave_with_a_large_model`. It covers 10, 12 and 18 bytes a parameter, but not the minimum of 8. |

@@ -27,6 +27,8 @@ Every member can read its estimate before and after a block. The difference is t
 
 The counters of a lone peer and of a masked batch of few joins were missing. A join that adopts an estimate counts as a model, although it is public.
 
+`test_colluding_authors_cannot_compute_another_update` in `tests/protocol/test_known_issues.py` is expected to fail for P4.
+
 **Check.** A tester (a language model) found by reasoning that the arguments hold for the only update, the only joined model, a peer without contacts and modified peers.
 
 ## Results

@@ -39,3 +39,7 @@ Serving the longest-waiting neighbor first, and writing fewer blocks while one w
 
 No rule can meet the bound on every link. Each phone behind symmetric NAT must get the whole change of the model through its relay. At 4 MB for each and 2 Mbit/s, 38 phones need over 60 rounds of 10 s.
 The fault search leaves more room than that, so its failures show only that the protocol needs several such passes after a heal.
+
+**Check.** A second language model found that this bound holds, since a relay sends each phone its own copy. It covers none of the failing seeds.
+
+**Expected failure.** `test_updates_are_published_in_60_rounds_behind_one_slow_relay` in `tests/protocol/test_known_issues.py`.

@@ -63,3 +63,5 @@ The last case breaks no promise: Convergence omits updates that exist only on st
 uncompressed, since no projection is known yet. [Wake slots](../wake-slots.md) instead make phones run at the same time.
 
 A tester (a language model) checked the corrected argument, and found no gap, but a running seed makes the last case the usual one.
+
+**Expected failure.** `test_authors_that_take_turns_fill_a_batch` in `tests/protocol/test_known_issues.py`.

@@ -25,3 +25,5 @@ Its weights were those of a fleet, in which a returning phone has 0.5% of the ev
 
 **A further attempt.** The author halved the weight of its late step until the present divisor sufficed, and gave it the newest base, with the record of [L305](L305-limit-between-stripes.md).
 In the test, 12 rounds of the others then moved the model by 12.0, instead of 10.1 and 11.0. But it changed saved steps in plain use, the late steps counted 43% less, and none of their receipts was exact. It was not kept.
+
+**Expected failure.** `test_a_late_step_shortens_no_step_of_the_present_trainers` in `tests/protocol/test_known_issues.py`.

@@ -66,3 +66,5 @@ The second variant also drops half of all weight. The last column was not built.
 **Tests.** `tests/training/test_varying_counts.py`, `tests/protocol/test_overlapping_steps.py`, and the mutant `COHORT_HAS_OLDEST_BASE`.
 
 **Check.** A tester (a language model) found by reasoning that the argument holds for the reserve and for late steps that fill no batch, and that a full batch of them needs no block of its own, since a block could list a divisor for each of its collections (untried).
+
+**Expected failure.** `test_a_step_and_a_later_one_from_its_base_move_the_model_by_their_mean` in `tests/protocol/test_known_issues.py`.

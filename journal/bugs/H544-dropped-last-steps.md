@@ -32,3 +32,5 @@ Such a step stays saved through restarts, and does not become stale, since that 
 (`test_a_step_that_no_other_hides_stays_saved_until_training_resumes`).
 
 A tester (a language model) checked this argument, and found no gap.
+
+**Expected failure.** `test_the_last_step_of_a_night_is_published` in `tests/protocol/test_known_issues.py`.

@@ -49,3 +49,5 @@ The sum is then that of the seven to within 4% or 12% of its norm, and in the li
 An operator who accepts that can lower `steps_per_update` on slow phones, or `min_aggregation_count`.
 
 A tester (a language model) checked the corrected argument, also against splitting a slow step over several blocks, and found no gap.
+
+**Expected failure.** `test_too_few_fast_trainers_publish_a_step_in_each_round` in `tests/protocol/test_known_issues.py`.

@@ -33,3 +33,7 @@ The four seeds and the last phones awake were not attempted, and have no test.
 **Test.** `test_a_newcomer_does_not_download_the_model_from_the_reserve_of_a_budget` in `tests/protocol/test_slow_links.py`.
 
 **What remains.** Downloads, sums and tunnels that began before the handover still finish on the reserve, and so do the blocks that no neighbor has yet. Refusing those blocks would keep the handover from ending.
+
+**Check.** A second language model found that the argument holds for openings, and for blocks that no neighbor has. There is none for transfers that have already begun: the peer could cancel those that another neighbor can serve. That was not tried.
+
+**Expected failure.** `test_a_running_download_takes_nothing_from_the_reserve_of_a_budget` in `tests/protocol/test_known_issues.py`.

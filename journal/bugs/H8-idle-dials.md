@@ -19,6 +19,6 @@ Only the constant could shrink. [Growth](../growth.md) has the size after a year
 
 **Check.** A tester (a language model) found that the bound holds, also for phones that got an answer, since a backup from before that answer can return.
 
-**Test.** `tests/protocol/test_passive_outboxes.py`. `test_uninstalls.py` has an expected failure for the join records.
+**Test.** The outboxes and their test are gone. `test_join_records_do_not_grow_with_the_number_of_peers_that_have_left` in `tests/protocol/test_stopped_owner.py` is expected to fail.
 
 **Cost.** A receiver that returns after the departure timeout, and shares no neighbor with the sender, is found later.

@@ -15,3 +15,5 @@
 **Open.** The export still fails before the first `step()`. Two ways without global hooks were tried, and both let it pass. Hooks on the
 module itself broke `torch.jit.script`, also with `torch.jit.ignore`. Setting `_compiled_call_impl` made a `DataParallel` replica silently run the original's
 weights, which is worse than this error.
+
+The optimizer hooks of [W20](W20-optimizer-weight-copy.md) also rule out `fullgraph=True` for the compiled `step` of the module's own optimizer. No other way to find its copies of the weights was tried.

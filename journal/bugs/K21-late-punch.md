@@ -43,3 +43,5 @@ A phone cannot tell the last case from the second, so every fleet needs a public
 every neighbor that has ended its job, and keep its punch port open without a token that an introducer has issued.
 
 A tester (a language model) checked the corrected argument, and found one more untried case: if only one end is behind a symmetric NAT and its IP address is unchanged, the other can guess its port, with far more attempts than a peer may make now.
+
+**Expected failure.** `test_a_phone_that_restarts_at_once_finds_its_running_neighbors` in `tests/protocol/test_known_issues.py`.

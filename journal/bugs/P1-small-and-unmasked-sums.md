@@ -38,7 +38,7 @@ the step to be secret-shared among the members that stay, which was not built.
 
 Phones on budgets could fill batches if they woke at common times. That was not built, and would not cover a first burst, which starts at the opening.
 
-**Test.** The first four tests of `tests/protocol/test_exposure.py`. `test_the_only_update_of_a_group_is_not_exposed` and
+**Test.** The first four tests of `tests/protocol/test_exposure.py`. `test_the_only_update_of_a_swarm_is_not_exposed` and
 `test_a_suspend_with_the_default_timeout_exposes_no_step` are expected failures.
 
 **Cost.** Fast members publish at the pace of the eighth fastest. The last steps of a run wait until 4 rounds after the others' last, or 2.5

@@ -11,3 +11,5 @@
 **Test.** `test_only_a_hidden_value_is_handed_to_a_second_peer` in `tests/metrics/test_privacy.py`.
 
 **Cost.** Such a sum is lost if its one holder crashes within the window, as in 0.5. The two aims conflict: a copy that outlives any one peer is on two, and P3 has the argument against hiding it there.
+
+**Expected failure.** `test_a_stopped_peers_value_that_no_neighbor_could_hide_survives_its_holder` in `tests/protocol/test_known_issues.py`.

@@ -22,3 +22,5 @@ On real processes under `hold`, 9 peers of which one updates 1.5 rounds late log
 **Cost.** When the ninth of nine trainers falls behind, the others wait once, for up to 3 rounds. A batch of 10 tolerates one failed member instead of two.
 
 **Check.** A tester (a language model) found by reasoning that the argument holds if just 8 authors have updates.
+
+**Expected failure.** `test_no_author_sees_a_sum_of_seven_others` in `tests/protocol/test_known_issues.py`.

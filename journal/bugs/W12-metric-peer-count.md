@@ -31,3 +31,5 @@ without an id, or retries through another `Client` object. In one execution the 
 The peer reads the same bytes and writes the same response in both, and the two need different sums. Requiring an id would refuse every caller of the earlier releases.
 
 A tester (a language model) checked this argument, and found no gap.
+
+**Expected failure.** `test_a_retried_metric_counts_once` in `tests/protocol/test_known_issues.py`.

@@ -41,3 +41,8 @@ The argument holds for state from a run without a trainer. Otherwise digests of 
 
 **The correct loop.** An origin whose offset the optimizer's own steps have made has the same values, and must keep it. Only the sum of those steps differs, and reading it needs that optimizer's private names. `tests/training/test_ambiguous_loops.py` has it, and passes.
 Exporting the weights with the state would serve every optimizer, and [failed for W201](W201-optimizer-reload-resets-copies.md).
+
+**Check.** A second language model found that the argument for TRAC holds for state from a run without a trainer, since a zero gradient moves no weight from any origin.
+**That for unknown origins does not hold.** The two optimizers differ in their sum of steps, and a step with a zero gradient on a copy of the optimizer reveals that without any name.
+A script took the tensor whose shift moves the result of such a step equally, and shifted it until the step moved nothing. With the tests' COCOB and KT, a remote update then stayed at 1.5 instead of 1.0, and a whole resume was unchanged.
+It did not help TRAC, and ran neither in the trainer nor with the published optimizers. It needs a copy of the optimizer's state and a step for each candidate, and cannot serve a step that needs a closure. That fix is left to try.

@@ -15,8 +15,7 @@ Leaving a gap for each dropped step was rejected, since phones drop one on many 
 That left a receipt at the scale 0 if the step's branch was merged with a later step of its author before that author saw it. The third fix is therefore replaced:
 an uploaded step [is never dropped as stale](L301-step-in-some-stripes.md).
 
-**Still open.** A copy repeats its entry if the original
-has lost several unsynced updates at once.
+A copy still repeated its entry if the original had lost several unsynced updates at once, until [W367](W367-copy-repeats-unlabelled-state.md).
 
 **Cost.** A leave can wait for one more download. An upload of several steps costs a sync.
 

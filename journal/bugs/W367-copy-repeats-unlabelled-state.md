@@ -21,3 +21,5 @@ both use that label for different updates. Later, the one that finds its label p
 
 **Check.** A tester (a language model) found a gap for updates after the snapshot: their values differ, so a digest of each author's updates in the manifest, at 8 bytes an author, would show the second copy that its update is missing; that is not built.
 It stays untried, and would change the format of every manifest.
+
+**Expected failure.** `test_the_manifests_show_which_update_of_a_twice_resumed_process_counts` in `tests/protocol/test_known_issues.py`.

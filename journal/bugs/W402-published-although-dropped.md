@@ -11,6 +11,6 @@ A step can also be dropped during the suspend, after which the peer answers no c
 
 **Rejected.** The peer's counter `stale_steps_dropped`, which lacks the steps that a killed run has dropped, and those of a replaced origin or generation.
 
-**Limit.** A `Client` has no such receipts, so its `suspend` returns True if an earlier step becomes stale within that call. The next trainer counts the step.
+A `Client` got those receipts later, in [W1212](W1212-generation-during-suspend.md).
 
 **Test.** `tests/training/test_job_sequences.py`, `test_a_new_trainer_counts_an_earlier_ones_step_that_was_dropped` and `test_a_suspend_whose_last_progress_is_stale_returns_false`.

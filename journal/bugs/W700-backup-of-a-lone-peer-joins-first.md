@@ -19,3 +19,5 @@ This is the form of [L3](L3-copied-disks.md) in which a snapshot publishes the f
 **Test.** `test_the_updates_of_a_peer_without_seeds_count_once_if_an_earlier_backup_has_joined_first` in `tests/engine/test_generation_joins.py`.
 
 **Cost.** One field in each report, and one search of each stripe's manifest for a first report or a probe.
+
+**Expected failure.** `test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_too` in `tests/protocol/test_known_issues.py`.

@@ -18,3 +18,5 @@ Every report now has the seeds' statement (`Profile.seed_statement`, one byte). 
 so that emptying the seeds also ends the wait of a peer that lists none of them. Such a peer otherwise waits as long as any other newcomer. The same case then passed on real processes in 4 runs of 4, and emptying the seeds still ended the wait.
 
 **Test.** `test_new_phones_do_not_dilute_the_plain_updates_of_a_sleeping_swarm` and `test_new_phones_pass_on_and_save_the_statement_of_the_seeds` in `tests/protocol/test_seeds.py`.
+
+**Expected failure.** `test_new_phones_that_reach_only_each_other_dilute_no_update_of_a_sleeping_swarm` in `tests/protocol/test_known_issues.py`.

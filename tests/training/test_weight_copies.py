@@ -226,6 +226,13 @@ def test_a_copy_follows_a_load_if_the_optimizer_step_is_compiled(join_trainer, m
     assert trainer.mixed_estimate.tensors["w"] == pytest.approx([2.5, 6])
 
 
+@pytest.mark.xfail(reason="H80: the optimizer hook breaks the graph", strict=True, raises=RuntimeError)
+def test_the_optimizer_of_the_trained_module_compiles_to_one_graph(join_trainer, module):
+    trainer, optimizer = join_trainer(module, settings=SETTINGS), MasterWeightSGD(module.parameters(), "master")
+    optimizer.step = torch.compile(optimizer.step, backend="eager", fullgraph=True)
+    take_steps(trainer, optimizer, 1)
+
+
 def test_the_optimizer_of_another_module_compiles_to_one_graph(join_trainer, module):
     class PlainSGD(torch.optim.Optimizer):
         @torch.no_grad()
