@@ -35,3 +35,5 @@ The second case is the price of the slow member's bytes: each further bit of mar
 
 **Tests.** In `tests/protocol/test_straggler_costs.py`: `test_lenders_that_train_on_publish_each_step_during_a_slow_upload` and the three after it. `tests/engine/test_step_remainder.py` checks the sparse rows of replaced steps.
 `test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds` shows what remains, and is expected to fail. It contradicts `test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm`.
+
+**Check.** A second language model found that the two executions are indeed alike. But under 32 members and without a budget, hiding the slow step is an aim and no promise, so there the wait is a choice.
