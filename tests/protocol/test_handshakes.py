@@ -98,6 +98,8 @@ def test_the_only_public_member_of_a_large_swarm_has_few_connections(monkeypatch
     assert all(get_node(swarm, name).overlay.membership.contact_count for name in swarm.devices if name != "host")
     # Peers avoid the host only above the limit, so the count oscillates around it. Without that, all 56 stay connected.
     assert sum(counts) / len(counts) <= 24 and max(counts) <= 36
+    # The mean includes the initial growth, and alone would accept a count that stays at 28.
+    assert min(counts[20:]) <= 24
 
 
 def test_a_new_peer_dials_three_of_five_seeds_and_visits_the_others_later():
