@@ -17,6 +17,10 @@ On real processes, after three runs alone, an earlier update of 0.5 fell to 0.33
 A simulation also started a backup from after the first of two runs: as a copy or a snapshot, and before the original, after it, with it, or across a partition. All 8 cases were diluted before. Each now ends as with a single run: 5 are right,
 the 2 in which the backup is first are still diluted, and a snapshot that joins in the same round counts its update twice, which is the open case of [W700](W700-backup-of-a-lone-peer-joins-first.md).
 
+A tester (a language model) found that a plain copy has that double count too. On real processes it showed in 5 of 6 runs in which the swarm was paused until both had started, and in none of 5 without the pause.
+Before this fix, that case was only diluted, while a single run already counted twice. In a simulation, a snapshot that saves another update across a partition also counts twice now.
+The fix stays: it removes the dilution in every such start without a backup, and the double count also needs an earlier backup that joins before either disk has heard of the other.
+
 **Still open.** A peer that has saved a step while alone, or that first meets an untrained peer, is a side of a partition: its join is final, and other disks may have it.
 Adding the missing mass afterwards is the compensation that [W324](W324-joins-across-a-generation.md) removed. Its size depends on which updates preceded the join, which no account records.
 

@@ -25,7 +25,7 @@ The second attempt now names the first (`ShareDoubt`). Its receiver keeps a copy
 
 A tester (a language model) had proposed to list abandoned share ids in the departure instead. That needs a field in every row of the map of joins, and every receiver would hold every share until the departure arrives.
 
-**Still open.** The share counts twice if the leave is cancelled or its process restarts before the second attempt, if the two receivers never connect, as is likely in a large swarm, or if the second leaves or gets another doubt first.
+**Still open.** The share counts twice if the leave is cancelled or its process restarts before the second attempt, if the two receivers never connect, as is likely in a large swarm, if the second leaves or gets another doubt first, or after [a third attempt](W1270-third-receiver-of-a-share.md).
 The error is at most the remainder of one absent author, and matters only if the tensor then shrinks. What is below 2^-9 of the step stays on the leaver's disk.
 
 **Test.** `tests/engine/test_remainder_handover.py`, in which an update is 100 times the model. `tests/protocol/test_privacy.py` checks that no receiver attributes planted words.

@@ -17,6 +17,7 @@ This is the form of [L3](L3-copied-disks.md) in which a snapshot publishes the f
 **Check.** A tester (a language model) found that the argument holds on a bounded disk; keeping a lone peer's first few updates apart would only narrow it.
 
 **Test.** `test_the_updates_of_a_peer_without_seeds_count_once_if_an_earlier_backup_has_joined_first` in `tests/engine/test_generation_joins.py`.
+The open case is `test_the_updates_of_two_runs_without_seeds_count_once_if_a_backup_joins_in_the_same_round`, which is expected to fail.
 
 **Cost.** One field in each report, and one search of each stripe's manifest for a first report or a probe.
 

@@ -164,3 +164,25 @@ def test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_the_
     restored.start()
     assert_stays_within(swarm, 3, 3, 20, "abc")
     assert get_value(swarm, "lone") == pytest.approx(3, rel=1e-3)
+
+
+@expect_failure("W700: neither first contact has an update of the other disk")
+def test_the_updates_of_two_runs_without_seeds_count_once_if_a_backup_joins_in_the_same_round():
+    swarm = create_swarm("abc", workload=FixedWorkload({"w": np.ones(8)}), stripe_count=1)
+    swarm.submit_update("b", {"w": np.ones(8)}, as_step=True)
+    swarm.run_rounds(8)
+    swarm.add_host("lone", [])
+    swarm.add_host("copy", [])
+    lone, backups = add_peer(swarm, "lone", 7.0, weight=3.0), []
+    for _ in range(2):
+        swarm.submit_update("lone", {"w": np.ones(8)})
+        swarm.run_rounds(3)
+        backups.append(swarm.take_backup("lone"))
+        restart_peer(swarm, "lone")
+    lone.config = replace(lone.config, seeds=(swarm.devices["a"].config.address,))
+    restart_peer(swarm, "lone")
+    copy = swarm.restore_backup(backups[0], "copy")
+    copy.config = replace(copy.config, seeds=(swarm.devices["c"].config.address,))
+    copy.start()
+    swarm.run_rounds(30)
+    assert get_value(swarm, "a") == pytest.approx(3, rel=1e-3)

@@ -135,3 +135,32 @@ def test_a_share_of_a_remainder_counts_once_although_its_confirmation_is_lost(fa
             assert not any(each.state.replica.open_shares for each in swarm.list_running())
 
     assert measure_error_after_cancelling(400, interrupt_leave) < 1e-3
+
+
+@expect_failure("W1270: a third attempt names only the second")
+def test_a_share_of_a_remainder_counts_once_if_two_receivers_stop_in_turn():
+    def interrupt_leave(swarm):
+        receiver_names = []
+
+        def stop_receivers(sender, receiver, message):
+            if isinstance(body := find_body(message), RemainderShare) and sender == "a":
+                if not receiver_names or (len(receiver_names) == 1 and body.doubt):
+                    receiver_names.append(receiver)
+                if receiver in receiver_names[1:]:
+                    return None
+            return None if sender in receiver_names and isinstance(message, CallReply) else message
+
+        swarm.network.intercept = stop_receivers
+        swarm.devices["a"].hand_over(is_permanent=True)
+        for count in (1, 2):
+            wait_until(swarm, lambda count=count: len(receiver_names) == count)
+            swarm.run_rounds(0.02)
+            swarm.devices[receiver_names[-1]].stop()
+        swarm.network.intercept = None
+        swarm.run_rounds(5)
+        for name in receiver_names:
+            swarm.devices[name].start()
+        wait_until(swarm, lambda: "a" not in swarm.devices)
+        swarm.run_rounds(5)
+
+    assert measure_error_after_cancelling(400, interrupt_leave) < 1e-3
