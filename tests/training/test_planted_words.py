@@ -6,7 +6,6 @@ It is told which sum has the word, which docs/security.md concedes. All holders 
 from collections import defaultdict
 from dataclasses import dataclass, field
 from pathlib import Path
-from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -41,6 +40,20 @@ class Batch:
     mask_seed: bytes = b""
 
 
+class RecordedRequest:
+    """Passes each reply to `record_reply`, and everything to `request`."""
+
+    def __init__(self, request, record_reply):
+        self._request, self._record_reply = request, record_reply
+
+    def __getattr__(self, name):
+        return getattr(self._request, name)
+
+    def send_reply(self, body, payloads=()):
+        self._record_reply(body, payloads)
+        self._request.send_reply(body, payloads)
+
+
 class Recording:
     def __init__(self, swarm):
         self.schema, self.stripes = swarm.schema, swarm.devices["phone0"].state.replica.stripes
@@ -51,11 +64,10 @@ class Recording:
         """Return a handler of `Uploader` that records its reply, which the aggregator receives."""
 
         def handle_recorded(uploader, request, argument):
-            def send_reply(body, payloads=()):
+            def record_reply(body, payloads):
                 self._record_reply(self._names[uploader._context.state.peer_id], argument, body, payloads)
-                request.send_reply(body, payloads)
 
-            return handle_request(uploader, SimpleNamespace(send_reply=send_reply, refuse=request.refuse), argument)
+            return handle_request(uploader, RecordedRequest(request, record_reply), argument)
 
         return handle_recorded
 
