@@ -66,6 +66,12 @@ def submit_noise(swarm, names, size, **options):
         swarm.submit_update(name, {"w": np.random.default_rng(index).normal(size=size)}, **options)
 
 
+def announce_steps(swarm, names):
+    """Announce the next step of each of `names`, as a trainer does."""
+    for name in names:
+        swarm.devices[name].call(lambda core, now: core.node.engine.steps.announce_training(1.0))
+
+
 def classify_as_slow(monkeypatch, swarm, names):
     paces = [get_node(swarm, name).engine._pace for name in names]
     monkeypatch.setattr(Pace, "is_slow", property(lambda pace: pace in paces))
@@ -145,6 +151,7 @@ def create_fleet_with_slow_link(monkeypatch, peer_count, *, as_step, **settings)
 
 def test_a_member_on_a_slow_link_holds_no_trainer_and_only_the_steps_that_hide_it(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 8, as_step=True)
+    announce_steps(swarm, names)
     steps = [get_node(swarm, name).engine.steps for name in names]
     assert swarm.run_rounds(
         4, lambda: all(each.find_released_index(1) == 1 for each in steps) and count_published(swarm, names) == 4

@@ -24,6 +24,7 @@ from tests.protocol.support import (
     wait_until,
 )
 from tests.protocol.test_block_drafts import (
+    announce_steps,
     classify_as_slow,
     count_published,
     create_fleet,
@@ -35,8 +36,15 @@ from tests.protocol.test_block_drafts import (
 from tests.simulation.sum_search import record_sums
 
 
-@pytest.mark.parametrize("model_scale", [1.0, 25.0])
-def test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm(monkeypatch, model_scale):
+@pytest.mark.parametrize(
+    ("model_scale", "is_announced"),
+    [
+        (1.0, False),
+        (25.0, True),
+        pytest.param(25.0, False, marks=expect_failure("P1: the others wait for their steps")),
+    ],
+)
+def test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm(monkeypatch, model_scale, is_announced):
     monkeypatch.setattr(Pace, "is_slow", False)
     size = 20_000
     swarm, names = create_fleet(7, size)
@@ -47,6 +55,7 @@ def test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm(monkeypatch, mode
     submit_noise(swarm, ["slow"], size, as_step=True)
     swarm.run_rounds(0.1)
     submit_noise(swarm, names, size, as_step=True)
+    announce_steps(swarm, names if is_announced else [])
     assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
     assert sum_counter(swarm, "exposed_uploads") == 0
 
@@ -85,6 +94,7 @@ def test_trainers_that_cannot_lend_after_a_failover_do_not_wait_for_a_late_step(
 
 def test_a_loan_lasts_as_long_as_its_batch(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True, staleness_limit_rounds=6)
+    announce_steps(swarm, names)
     assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
     assert (sum_counter(swarm, "overlapping_sums_refused"), sum_counter(swarm, "exposed_uploads")) == (0, 0)
 
@@ -126,6 +136,7 @@ def test_a_loan_that_precedes_the_first_block_takes_later_steps(monkeypatch):
 
 def test_a_lent_step_stays_lent_if_the_next_ones_exceed_its_extent(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 5, as_step=True)
+    announce_steps(swarm, names)
     swarm.run_rounds(6)
     for name in names:
         swarm.submit_update(name, {"w": np.full(20_000, 1e3)}, as_step=True)
@@ -158,6 +169,7 @@ def test_a_long_loan_does_not_block_that_of_another_slow_trainer(monkeypatch):
 def test_an_upload_that_outlasts_the_retention_of_the_others_is_unmasked(monkeypatch, as_step):
     monkeypatch.setattr(uploader, "_REFINEMENT_ROUNDS", 2)
     swarm, names = create_fleet_with_slow_link(monkeypatch, 5, as_step=as_step)
+    announce_steps(swarm, names if as_step else [])
     assert swarm.run_rounds(120, lambda: are_published(swarm, [*names, "slow"]))
     assert sum_counter(swarm, "exposed_uploads") == 0
 
@@ -192,7 +204,72 @@ def test_a_slow_step_whose_lenders_restart_gets_new_ones(monkeypatch):
     assert swarm.devices[slow].get_status().counters.get("exposed_uploads", 0) == 0
 
 
-@expect_failure("H1000: a lent step is unpublished until the slow upload ends, unless its trainer saves another")
+@pytest.mark.parametrize("policy", ["upload", "hold"])
+def test_lenders_that_wait_for_their_steps_withdraw_them(monkeypatch, policy):
+    with record_sums() as recording:
+        swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True, small_batch_policy=policy)
+        assert swarm.run_rounds(7, lambda: are_published(swarm, names))
+        swarm.run_rounds(60)
+    is_exposed = policy == "upload"
+    assert (are_published(swarm, ["slow"]), sum_counter(swarm, "exposed_uploads")) == (is_exposed, is_exposed)
+    assert len(recording.find_leaks(3)) == is_exposed and sum_counter(swarm, "overlapping_sums_refused") == 0
+
+
+@pytest.mark.parametrize("policy", ["upload", "hold"])
+def test_the_next_step_of_a_waiting_lender_takes_up_its_promise(monkeypatch, policy):
+    with record_sums() as recording:
+        swarm, (slow, *fast) = create_fleet(7, small_batch_policy=policy)
+        classify_as_slow(monkeypatch, swarm, [slow])
+        advance_batch = BatchTask.advance
+        with monkeypatch.context() as patch:
+            patch.setattr(BatchTask, "advance", lambda task: None if task._lenders else advance_batch(task))
+            submit_ones(swarm, slow, as_step=True)
+            for index in range(1, 4):
+                for name in fast:
+                    submit_ones(swarm, name, as_step=True)
+                is_published = swarm.run_rounds(5 if index < 3 else 1, lambda: not count_pending(swarm, fast))
+                assert is_published == (index < 3)
+        swarm.run_rounds(1)
+    assert not count_pending(swarm, [slow, *fast]) and recording.find_leaks(3) == []
+    assert (sum_counter(swarm, "batches_failed"), sum_counter(swarm, "exposed_uploads")) == (0, 0)
+
+
+def test_lenders_do_not_wait_for_a_slow_member_that_has_stopped(monkeypatch):
+    swarm, (slow, *fast) = create_fleet(4)
+    classify_as_slow(monkeypatch, swarm, [slow])
+    for name in (slow, *fast):
+        submit_ones(swarm, name, as_step=True)
+    announce_steps(swarm, fast)
+    record_messages(swarm, lambda sender, _, phase: sender == slow and phase == "upload")
+    wait_until(swarm, lambda: get_node(swarm, fast[0]).engine.steps.find_released_index(1) == 1)
+    swarm.devices[slow].stop()
+    assert swarm.run_rounds(4, lambda: are_published(swarm, fast))
+
+
+def test_lenders_that_wait_and_step_rarely_do_not_starve_a_slow_trainer(monkeypatch):
+    swarm, (slow, *fast) = create_fleet(7, small_batch_policy="hold")
+    classify_as_slow(monkeypatch, swarm, [slow])
+    train_rounds(swarm, fast, 1)
+    advance_batch = BatchTask.advance
+
+    def delay_loans(task):
+        clock = task._context.clock
+        if not task._lenders or clock.is_due(task._state_started_at + 7 * clock.period_s):
+            advance_batch(task)
+
+    monkeypatch.setattr(BatchTask, "advance", delay_loans)
+    submit_ones(swarm, slow, as_step=True)
+    for _ in range(6):
+        train_rounds(swarm, fast, 1)
+        swarm.run_rounds(11)
+    assert are_published(swarm, [slow]) and sum_counter(swarm, "exposed_uploads") == 0
+
+
+def count_pending(swarm, names):
+    return sum(len(swarm.devices[name].state.pending_steps) for name in names)
+
+
+@expect_failure("H1000: finding the slow member and withdrawing the steps take about 6 rounds")
 def test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds(monkeypatch):
     swarm, names = create_fleet_with_slow_link(monkeypatch, 7, as_step=True)
     assert swarm.run_rounds(4, lambda: are_published(swarm, names))
