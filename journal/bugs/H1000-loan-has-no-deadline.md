@@ -28,12 +28,27 @@ In 76 simulated swarms whose loans were stretched to up to 11 rounds, with 186 k
 An upload of a batch with lenders has 2 more bits a value, or half a bit if compressed, and 6 or 1.5 in segments of under 4,096 values; that is computed, and not measured.
 The lenders' uploads follow the slow one instead of overlapping it. A lender that vanishes meanwhile makes the slow member upload again. Each replacement publishes a step that is about 3 rounds old.
 
-**What remains.** The newest step of a lender waits for the slow upload if its author saves no other, or only steps outside the extent.
-For the first case, no fix exists. Let all trainers save one step, and save the next only once that is published, or never. Until it is published, the peers cannot tell which.
-If the fast steps are published without the slow one and no others follow, the slow step is alone in its sum, or is never published. So the full batch needs them.
-The second case is the price of the slow member's bytes: each further bit of margin lengthens its upload.
+**Callers that wait.** Ten peers that saved one step each, and waited for it, still took 54 rounds beside one at 128 kbit/s, with 2M parameters.
+Two promises conflict there. Until those steps are published, the peers cannot tell whether more will follow. If none does, the slow step is alone in its sum, or is never published.
+The bound on delays wins, since privacy is promised only where a step waits for a full batch, and it still does so there.
 
-**Tests.** In `tests/protocol/test_straggler_costs.py`: `test_lenders_that_train_on_publish_each_step_during_a_slow_upload` and the three after it. `tests/engine/test_step_remainder.py` checks the sparse rows of replaced steps.
-`test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds` shows what remains, and is expected to fail. It contradicts `test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm`.
+So a lender that has neither saved nor announced a next step offers the lent one again after 3 rounds. It goes to the batch that asks first, and the other is refused. The lender's next step takes up the promise.
+The ten then took 6.2 rounds. A slow step without lenders at the end of its upload is uploaded again. It stays pending if it needs a full batch, and is otherwise exposed once it has found no others (P1), as in P711.
 
-**Check.** A second language model found that the two executions are indeed alike. But under 32 members and without a budget, hiding the slow step is an aim and no promise, so there the wait is a choice.
+| Variant | Why it failed |
+|---|---|
+| Withdraw whenever no replacement comes | It exposed the slow step at each end of training, in six more tests. |
+| Withdraw in every loan | A tester's callers that saved a step every 12 rounds made 6 of 6 loans fail, and under `hold` the slow trainer published nothing (H1252). After one such loan, a lender now withdraws no more until its restart, and waits for the slow upload. |
+| Cancel the promise at the withdrawal | A slow member that has not measured its link takes itself for a lender, and refused its own upload after a slow invitation. |
+
+In 30 simulated swarms with stretched loans, 69 faults and a varying share of callers that wait, the step oracle found no violation, and `hold` exposed nothing.
+On nine of them, 42 loans had a sum and 27 none, against 79 and 4 without the withdrawal. Slow peers had 6 exposed uploads against 2, and all peers 48 against 94.
+
+**What remains.** A caller that waits needs about 6 rounds, since its first batch has to find the slow member.
+The newest step of a lender that has saved or announced another waits for the slow upload, if no further step follows, or only steps outside the extent. Each further bit of margin would lengthen the slow upload.
+
+**Tests.** In `tests/protocol/test_straggler_costs.py`: `test_lenders_that_train_on_publish_each_step_during_a_slow_upload`, `test_lenders_that_wait_for_their_steps_withdraw_them`, and those after each. `tests/engine/test_step_remainder.py` checks the sparse rows of replaced steps.
+`test_a_slow_upload_delays_the_publication_of_a_full_batch_by_at_most_4_rounds` is expected to fail, and so is the case of `test_a_step_on_a_slow_link_is_not_exposed_in_a_small_swarm` in which the others wait.
+That test, and those that need a loan to last, now announce the lenders' next steps, as a trainer does.
+
+**Check.** A second language model found that the two executions are indeed alike. But under 32 members and without a budget, hiding the slow step is an aim and no promise.

@@ -8,4 +8,6 @@
 
 **Fix.** A loan that is planned with a full batch sets `min_update_count`. If it shrinks below that, it ends without a sum, and the slow step gets new lenders. After six invitations it accepts a smaller batch, as any step does.
 
+At first that also applied if only lenders were left. The same tester found that seven of them then waited 20.6 rounds after the slow peer was killed (H1251). Lenders alone are now summed (`test_lenders_do_not_wait_for_a_slow_member_that_has_stopped`).
+
 **Test.** `test_a_slow_step_whose_lenders_restart_gets_new_ones` in `tests/protocol/test_straggler_costs.py`.

@@ -27,5 +27,5 @@ A loan ended after K/2 rounds, since no lender learns that a batch has failed. A
 **Cost.** The first late batch is uploaded twice, and stops its trainers for about 2.5 rounds. A lent step is published only with the slow one, so a caller that waits for each publication, instead of reading `lent_update_index`,
 made 0.75 steps a round in a simulated swarm of 10 fast and 2 slow links, where a trainer makes over 0.9. Two tests of H541 had required that all other steps be published without the late one, which exposes it. They now require that of all but its batch.
 
-**What remains** is P1: a step is exposed if it is offered after the last others, or if its author is silent for a timeout and nobody trains again.
+**What remains** is P1: a step is exposed if [its lenders withdraw](H1000-loan-has-no-deadline.md), if it is offered after the last others, or if its author is silent for a timeout and nobody trains again.
 The unchanged script shows that once in three rounds. Its slow peer saves a second step while it needs 7 more rounds for the swarm's first block, before which no step of it can be judged, and the others then stop until it is published.

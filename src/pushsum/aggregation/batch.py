@@ -280,7 +280,11 @@ class BatchTask:
             ring = _select_hidden_members(ring, settings.min_aggregation_count)
         updates = [reply for _, reply in ring if reply.has_update]
         is_small = self._collection.kind.needs_full_batch and len(updates) < settings.min_aggregation_count
-        if is_small or (len(updates) < self._collection.min_update_count and all(each.may_wait for each in updates)):
+        # Lenders would not learn that their batch has ended, and without its slow members they need not wait.
+        may_wait = all(each.may_wait for each in updates) and any(
+            each.peer_id not in self._lender_ids for each, _ in ring
+        )
+        if is_small or (len(updates) < self._collection.min_update_count and may_wait):
             ring = [member for member in ring if not member[1].has_update]
         if settings.upload_mode != "masked" or len(ring) < 2:
             return ring, None

@@ -71,6 +71,8 @@ class _Promise:
     # It has no float64 masses, since `mass` usually takes a quarter of their memory.
     upload: Upload
     mass: FixedPoint
+    # Its step is promised to another batch, and only a replacement may be uploaded.
+    is_withdrawn: bool = False
 
 
 @dataclass(slots=True)
@@ -130,6 +132,9 @@ class Uploader:
         if upload is None or not _fits_collection(upload.kind, collection.kind):
             request.refuse()
             return
+        lent = self._promised.get(lent_queue := (collection.kind.lane, True))
+        if lent is not None and lent.upload.header.manifest.overlaps(upload.header.manifest):
+            self._promised[lent_queue] = replace(lent, is_withdrawn=True)
         promise = self._create_promise(collection, upload)
         if upload.is_lent:
             extent = widen_extent(promise.reply.extent, self._context.get_bounds(collection))
@@ -142,15 +147,19 @@ class Uploader:
 
     def try_replace_promise(self, collection: Collection, upload: Upload) -> bool:
         """Promise `upload` instead of the unsent one for `collection`, if only the header of its reply would differ."""
-        previous = self._promised.get(_get_queue(collection))
-        if previous is None or previous.collection != collection or not _fits_collection(upload.kind, collection.kind):
+        if not self.has_promise(collection) or not _fits_collection(upload.kind, collection.kind):
             return False
-        promise, reply = self._create_promise(collection, upload), previous.reply
+        promise, reply = self._create_promise(collection, upload), self._promised[_get_queue(collection)].reply
         has_same_segments = (upload.has_update, upload.updated_segments) == (reply.has_update, reply.updated_segments)
         bounds = self._context.get_bounds(collection)
         if is_replaced := has_same_segments and contains_extent(reply.extent, promise.reply.extent, bounds):
             self._promised[_get_queue(collection)] = replace(promise, reply=replace(reply, header=upload.header))
         return is_replaced
+
+    def has_promise(self, collection: Collection) -> bool:
+        """Return whether an upload for `collection` is promised and unsent."""
+        promise = self._promised.get(_get_queue(collection))
+        return promise is not None and promise.collection == collection
 
     def handle_mass_request(self, request: Request[CallBody], body: MassRequest) -> bool:
         """Answer `request`, and return whether the answer is an upload."""
@@ -167,7 +176,11 @@ class Uploader:
         is_full = body.masks is not None and body.update_count >= context.settings.min_aggregation_count
         is_hidden = is_full and body.segment_update_count >= context.settings.min_aggregation_count
         may_upload = is_hidden if context.settings.small_batch_policy == "hold" else is_full
-        if (upload.kind.needs_full_batch and upload.has_update and not may_upload) or not upload.commit():
+        if (
+            (upload.kind.needs_full_batch and upload.has_update and not may_upload)
+            or promise.is_withdrawn
+            or not upload.commit()
+        ):
             request.refuse()
             return False
         if body.masks is None:

@@ -47,6 +47,7 @@ class StripeInstance:
         """Return the offer of steps to send now, if any. It names the model that an owner needs to add them."""
         if not offerer.is_stopping:
             self.step_author.replace_lent_step(self.uploader.try_replace_promise)
+            self.step_author.withdraw_lent_step(self.uploader.has_promise)
         if (offer := self.step_author.take_offer(offerer)) is None:
             return None
         return replace(offer, base_heights=None if self.replica.progress.branches else self.replica.accounts.heights)

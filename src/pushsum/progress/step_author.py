@@ -59,6 +59,8 @@ MAX_UPLOAD_STEP_COUNT = 16
 _STARVED_ROUNDS = 6
 # A step that has been lent for this long is replaced by the next. Each replacement publishes a step of an older base.
 _LOAN_REPLACEMENT_ROUNDS = 2
+# Without a next one, it is withdrawn after this long.
+_LOAN_WITHDRAWAL_ROUNDS = 3
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,7 +68,8 @@ class _Loan:
     """An entry is promised to a batch of slow trainers. It is the first of the log, or follows the one it replaced."""
 
     collection: Collection
-    update_indexes: IndexRange
+    # None while its step is withdrawn, and no later one has taken its role.
+    update_indexes: IndexRange | None
     lent_at: float
     # It is offered again from this time on, unless the heartbeat shows that the batch is still running.
     until: float
@@ -74,6 +77,8 @@ class _Loan:
     owner_incarnation: int | None
     # Those of the last step that was tried as a replacement.
     tried_indexes: IndexRange | None = None
+    # False once a step was saved while a lent one was pending, or if an earlier loan has ended withdrawn.
+    may_withdraw: bool = True
 
 
 class StepAuthor:
@@ -94,6 +99,8 @@ class StepAuthor:
         # Until its first upload, that step's `data` and narrow integers. Decoding takes a third of an invitation.
         self._unsent_mass: tuple[bytes, FixedPoint] | None = None
         self._loan: _Loan | None = None
+        # Whether a loan of this run lacks its upload after a withdrawal. Further ones could starve the slow trainers.
+        self._has_withdrawn = False
         # The newest base of an earlier run's steps, and that run's `StepLog.training_weight`.
         step_count, weight = self._find_open_base(), min(self.log.training_weight, MAX_JOINED_WEIGHT)
         self._previous_cohort = NO_COHORT if step_count is None else Cohort(step_count, weight)
@@ -180,6 +187,8 @@ class StepAuthor:
         )
         context.save_record(StepSaved(index, entry))
         self._unsent_indexes = indexes
+        if self._loan is not None and self._find_lent_index() is not None:
+            self._loan = replace(self._loan, may_withdraw=False)
 
     def take_offer(self, offerer: Offerer) -> EntryOffer | None:
         """Return the offer to send now, if any."""
@@ -227,6 +236,7 @@ class StepAuthor:
             until = clock.now + clock.staleness_limit_s / 2
             owner_incarnation = route.heartbeat.owner.incarnation if route else None
             self._loan, is_repeated = _Loan(collection, indexes, clock.now, until, owner_incarnation), True
+            self._loan = replace(self._loan, may_withdraw=not self._has_withdrawn)
             self._lend_entry(0)
         entries, part, header = (
             self._select_entries(self._find_lent_index() or 0, 1) if is_repeated else self._select_unlent_entries()
@@ -241,12 +251,13 @@ class StepAuthor:
         context, loan, unsent = self._context, self._loan, self._unsent_indexes
         if loan is None or loan.tried_indexes == unsent:
             return
-        if [each.update_indexes for each in self.log.entries] != [loan.update_indexes, unsent]:
+        index = int(loan.update_indexes is not None)
+        if [each.update_indexes for each in self.log.entries] != [loan.update_indexes] * index + [unsent]:
             return
         self._loan = loan = replace(loan, tried_indexes=unsent)
-        if context.clock.now < loan.lent_at + _LOAN_REPLACEMENT_ROUNDS * context.clock.period_s:
+        if index and context.clock.now < loan.lent_at + _LOAN_REPLACEMENT_ROUNDS * context.clock.period_s:
             return
-        entries, part, header = self._select_entries(1, 1)
+        entries, part, header = self._select_entries(index, 1)
         # `StepsUploaded` changes a scaled entry, whose commit would then fail.
         if part is None or context.state.is_forked or entries != self._limit_entries(entries):
             return
@@ -254,7 +265,23 @@ class StepAuthor:
         if upload is not None and try_replace_promise(loan.collection, upload):
             self._loan = replace(loan, update_indexes=entries[0].update_indexes, lent_at=context.clock.now)
             self._unsent_indexes = None
-            self._lend_entry(1)
+            self._lend_entry(index)
+
+    def withdraw_lent_step(self, has_promise: Callable[[Collection], bool]) -> None:
+        """Offer a lent step again if its author waits for it, since it has not saved or announced another.
+
+        It goes to the batch that asks first. A slow member that takes itself for a lender is invited to no other.
+        """
+        clock, loan = self._context.clock, self._loan
+        if (
+            loan is None
+            or not loan.may_withdraw
+            or self._context.state.announced_step
+            or self._find_lent_index() is None
+        ):
+            return
+        if clock.is_due(loan.lent_at + _LOAN_WITHDRAWAL_ROUNDS * clock.period_s) and has_promise(loan.collection):
+            self._loan, self._has_withdrawn = replace(loan, update_indexes=None), True
 
     def _lend_entry(self, index: int) -> None:
         """The entry counts as uploaded, since it must not become stale while the slow members upload."""
@@ -277,7 +304,7 @@ class StepAuthor:
         terms = (Term(part, header.weight_units, mass),)
         # In pairs, the upload can be the rest of a step.
         mass = terms[0].compute_mass()
-        commit = partial(self._commit_upload, entries, collection.kind.projection, self.log.remainder)
+        commit = partial(self._commit_upload, entries, collection, self.log.remainder)
         integers = integers if part.is_whole else None
         upload = Upload(kind, header, mass, self._has_update(entries), commit, terms, updated, extent, integers)
         return replace(
@@ -339,12 +366,12 @@ class StepAuthor:
         digest = self._replica.progress.origin_digest
         return UploadKind(Lane.STEP, needs_full_batch=self.needs_full_batch, model_digest=digest)
 
-    def _commit_upload(self, entries: list[StepEntry], projection: Projection | None, remainder: Array) -> bool:
+    def _commit_upload(self, entries: list[StepEntry], collection: Collection, remainder: Array) -> bool:
         """Return whether `entries` may still be sent. If so, save that every stripe must publish them.
 
         `remainder` is that of the log when the upload was prepared.
         """
-        saved = [each for each in self.log.entries if each in entries]
+        saved, projection = [each for each in self.log.entries if each in entries], collection.kind.projection
         if len(saved) < len(entries) or not all(map(self._may_upload, saved)):
             return False
         if projection is not None and projection.divisor:
@@ -353,6 +380,9 @@ class StepAuthor:
                 return False
             self._context.save_record(SparseUploadSent(self._stripe.index, SparseUpload(saved[0].stop, projection)))
         self._mark_uploaded(saved)
+        if self._loan is not None and self._loan.collection == collection:
+            self._loan = replace(self._loan, update_indexes=saved[0].update_indexes)
+            self._has_withdrawn &= not self._loan.may_withdraw
         return True
 
     def _mark_uploaded(self, entries: list[StepEntry]) -> None:
@@ -432,8 +462,8 @@ class StepAuthor:
         return self._select_entries(0, lent_index) if lent_index else self._select_entries(int(lent_index == 0))
 
     def _find_lent_index(self) -> int | None:
-        indexes = [each.update_indexes for each in self.log.entries[:2]] if self._loan else []
-        return indexes.index(self._loan.update_indexes) if self._loan and self._loan.update_indexes in indexes else None
+        lent = self._loan and self._loan.update_indexes
+        return next((index for index, each in enumerate(self.log.entries[:2]) if each.update_indexes == lent), None)
 
     def _has_branch_of_loan_owner(self, collection: Collection) -> bool:
         """A loan that precedes the swarm's first block names no origin, and is added to its owner's branch."""
