@@ -311,6 +311,26 @@ def test_a_higher_staleness_limit_does_not_accept_the_base_of_an_expired_announc
     assert save_step_from_old_base(swarm) == pytest.approx(1)
 
 
+@pytest.mark.parametrize("restarts", [False, True])
+def test_a_new_announcement_does_not_renew_the_base_of_an_expired_one(restarts):
+    """W1241. Assigning to `Trainer.weight` announces again."""
+    swarm = start_swarm()
+    limit_rounds = swarm.config.settings.staleness_limit_rounds
+    swarm.devices["b"].get_estimate()
+    announce_steps(swarm, "b")
+    swarm.run_rounds(limit_rounds + 5)
+    announce_steps(swarm, "a")
+    finish_jobs(swarm, "a")
+    install_settings(swarm, swarm.devices, staleness_limit_rounds=4 * limit_rounds)
+    swarm.run_rounds(3)
+    announce_steps(swarm, "b")
+    if restarts:
+        restart_peer(swarm, "b")
+    assert save_step_from_old_base(swarm) == pytest.approx(1)
+    swarm.devices["b"].get_estimate()
+    assert save_step_from_old_base(swarm) == pytest.approx(2)
+
+
 def test_an_extended_announcement_outlasts_a_restart_after_its_first_expiry_time():
     swarm = start_swarm()
     limit_rounds = swarm.config.settings.staleness_limit_rounds

@@ -59,6 +59,8 @@ class AnnouncedStep:
     starts: tuple[StepStart, ...]
     # In local time.
     expires_at: float
+    # The last `StepStart.round_index` of an earlier announcement that has expired. Bases up to it stay stale.
+    expired_round_index: int | None = None
 
 
 @dataclass(frozen=True, slots=True)

@@ -46,6 +46,8 @@ class Activity:
     # The certificate's limit on the weight of an upload.
     max_weight_units: int | None = None
     starts: list[StepStart] = field(default_factory=list)
+    # `AnnouncedStep.expired_round_index`.
+    expired_round_index: int | None = None
     # By update index, when this run has saved or resumed each step that has no outcome yet.
     saved_times: BoundedDict[int, float] = field(default_factory=lambda: BoundedDict(MAX_PENDING_STEP_COUNT))
     # By stripe index.
@@ -58,6 +60,7 @@ class Activity:
             self.generation_number, self.starts = saved.generation_number, list(saved.starts)
             self.step_weight, self.is_explicit, self.step_started_at = saved.starts[-1].weight, True, clock.now
             self.until = clock.now + min(saved.expires_at - clock.local_time, clock.staleness_limit_s)
+            self.expired_round_index = saved.expired_round_index
         if self.starts and clock.now < self.until:
             # A longer round period or staleness limit accepts a step from the announced base for longer.
             age_s = max(0, clock.round_index - self.starts[-1].round_index) * clock.period_s
@@ -74,11 +77,13 @@ class Activity:
 
     def has_base_expired(self, now: float, base_round_index: int) -> bool:
         """Return whether the announcement for that base has ended, so that no divisor need have counted its step."""
-        return bool(self.starts) and now >= self.until and base_round_index <= self.starts[-1].round_index
+        round_index = self._find_expired_round_index(now)
+        return round_index is not None and base_round_index <= round_index
 
     def build_announced_step(self, clock: Clock) -> AnnouncedStep | None:
         expires_at = clock.local_time + self.until - clock.now
-        return AnnouncedStep(self.generation_number, tuple(self.starts), expires_at) if self.starts else None
+        announced = AnnouncedStep(self.generation_number, tuple(self.starts), expires_at, self.expired_round_index)
+        return announced if self.starts else None
 
     def get_next_weight(self, now: float, *, is_stopping: bool = False) -> float:
         """A stop ends only the expectation of a step. One that has begun may be saved in the peer's next run."""
@@ -88,6 +93,7 @@ class Activity:
         """A `step_weight` of 0 withdraws the announcement."""
         clock, step_counts = context.clock, tuple(each.step_count for each in context.state.progress)
         if clock.now >= self.until:
+            self.expired_round_index = self._find_expired_round_index(clock.now)
             self.step_started_at, self.step_duration_s, self.starts = clock.now, None, []
         histories = [each.cohorts for each in context.state.progress]
         self.starts = [each.change_weight(histories, step_weight) for each in self.starts]
@@ -136,6 +142,9 @@ class Activity:
         self.step_duration_s, self.starts = duration_s, []
         self.step_weight, self.step_started_at = step_weight, clock.now
         self.until = clock.now + min(clock.staleness_limit_s, _MIN_ACTIVE_ROUNDS * clock.period_s + 2 * duration_s)
+
+    def _find_expired_round_index(self, now: float) -> int | None:
+        return self.starts[-1].round_index if self.starts and now >= self.until else self.expired_round_index
 
     def _find_start(self, clock: Clock, base_round_index: int | None) -> StepStart | None:
         """Without `base_round_index`, an expired one applies too. A wall clock that was set can have ended it."""
