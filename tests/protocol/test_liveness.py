@@ -258,3 +258,19 @@ def test_an_owner_keeps_collecting_while_a_neighbor_is_late_with_its_consent_to_
     receipt = submit_update(swarm, "b", 4.0)
     wait_until(swarm, lambda: is_published(swarm.devices["b"], receipt), 3)
     assert_converges_to(swarm, 2.0)
+
+
+@pytest.mark.parametrize("as_step", [False, True])
+def test_the_others_keep_averaging_while_the_owner_is_in_a_crash_loop(as_step):
+    """H1242."""
+    swarm = create_swarm("abcd", workload=FixedWorkload({"w": np.zeros(8)}), stripe_count=1)
+    swarm.run_rounds(12)
+    set_owner(swarm, "a")
+    swarm.devices["a"].stop()
+    receipt = swarm.submit_update("b", {"w": np.ones(8)}, as_step=as_step)
+    for _ in range(10):
+        swarm.run_rounds(0.75)
+        swarm.devices["a"].start()
+        swarm.run_rounds(0.25)
+        swarm.devices["a"].stop()
+    assert is_published(swarm.devices["b"], receipt)

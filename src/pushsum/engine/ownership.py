@@ -200,7 +200,9 @@ class Ownership:
             self.remainders.advance()
             route = self._tracker.route
             if route and self.owned_ids and not self._replica.is_catching_up:
-                self._start_transfer(route.heartbeat.owner)
+                successors = self._list_restart_successors(route, situation)
+                contact = self._context.rng.choice(successors).contact if successors else route.heartbeat.owner
+                self._start_transfer(contact)
             return []
         holders: list[Contact] = []
         for finished, total in term.collector.take_finished():
@@ -285,7 +287,8 @@ class Ownership:
         if route is not None and route.heartbeat.account_id in self.owned_ids:
             # A restored disk may own the account only at an old height.
             is_behind = self._replica.accounts.heights[route.heartbeat.account_id] < route.heartbeat.height
-            account_id = None if is_behind else route.heartbeat.account_id
+            has_successor = self.term is None and bool(self._list_restart_successors(route, situation))
+            account_id = None if is_behind or has_successor else route.heartbeat.account_id
             owner, context = route.heartbeat.owner, self._context
             if owner.peer_id == context.state.peer_id and owner.incarnation != context.incarnation:
                 # This peer resumes the role of its last run without a failover, and has lost that run's table.
@@ -302,6 +305,26 @@ class Ownership:
             self.term = Term(
                 account_id, context.clock.now, Collector(context, self._tasks, index, account_id), step_writer
             )
+
+    def _list_restart_successors(self, route: OwnerRoute, situation: Situation) -> list[Neighbor]:
+        """Return the neighbors that may take the role before this peer renews the heartbeat of its earlier run.
+
+        In a crash loop, each run would renew it, which prevents a failover, and end before any collection does.
+        """
+        context, heartbeat = self._context, route.heartbeat
+        if heartbeat.owner.peer_id != context.state.peer_id or heartbeat.owner.incarnation == context.incarnation:
+            return []
+        account_id = heartbeat.account_id
+        if account_id not in self.owned_ids or self._replica.accounts.heights[account_id] < heartbeat.height:
+            return []
+        return [
+            each
+            for each in self._neighbors.list_reporting()
+            if each.capability >= max(situation.capability, Capability.BUDGETED)
+            and each.report
+            and each.report.uptime_s >= _MIN_UPTIME_ROUNDS * context.clock.period_s
+            and not (each.report.profile.has_stalled or each.connection.is_crowded)
+        ]
 
     def _advance_failover(self, situation: Situation) -> None:
         context, clock = self._context, self._context.clock
