@@ -55,3 +55,20 @@ def test_a_transferred_trainer_cannot_stay_responsive(remaining_s):
             table.merge_pending(data, 0.0)
     clock.set_time(2 * clock.period_s)
     assert table.compute_totals().count == 0
+
+
+def record_announcement(table, peer_id, announcement):
+    offerer = Offerer(Contact(peer_id, 1, None), Capability.REACHABLE, 0, False)
+    offer = offerer.create_offer(0, Manifest(), UploadKind(Lane.STEP), has_update=True)
+    table.record_offer(replace(offer, announcement=announcement), PROGRESS, 5.0)
+
+
+def test_offers_after_a_restart_of_all_trainers_read_no_other_rows(monkeypatch):
+    table, announcement = TrainerTable(Clock(SavedClock(), SETTINGS, 0.0, 0.0)), Announcement(3.0, True, False, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(table, "_read_rows", lambda: pytest.fail("an offer has read all rows"))
+        for peer_id in (1, 2, 1):
+            record_announcement(table, peer_id, replace(announcement, is_new=True))
+        for peer_id in range(3, 13):
+            record_announcement(table, peer_id, replace(announcement, previous_weight=100.0))
+    assert table.take_pending_weight(PROGRESS) == 100 + 2 * 3

@@ -109,6 +109,8 @@ class TrainerTable:
         self.new_weight = 0.0
         # The last offer of any trainer that has become stale. The weight that it has saved has the rows of that time.
         self._forgotten_at = -math.inf
+        # By peer id, the weight of each row with a later `created_at`. Each restarted trainer's offer sums them.
+        self._created_weights: dict[int, float] = {}
 
     def record_offer(self, offer: EntryOffer, progress: Progress, timeout_s: float) -> None:
         """`timeout_s` is how long an offer may take to arrive."""
@@ -136,6 +138,8 @@ class TrainerTable:
             base, excess_weight = _compute_excess_weight(offer.step_weight, base, previous, progress)
         if announcement.next_weight <= previous_weight:
             counted_step_count = min(counted_step_count, previous_count)
+        if created_at > self._forgotten_at:
+            self._created_weights[peer_id] = max(offer.step_weight, announcement.next_weight)
         silent_at = now + (announcement.renewal_rounds + 1) * self._clock.period_s + timeout_s
         self._rows[peer_id] = _ROW.pack(
             counted_step_count,
@@ -242,15 +246,14 @@ class TrainerTable:
         self._write_rows(rows)
 
     def clear(self) -> None:
-        self._rows, self._manifests = {}, {}
+        self._rows, self._manifests, self._created_weights = {}, {}, {}
 
     def _raise_lost_weight(self, weight: float, progress: Progress) -> None:
         """Reserve what a trainer had heard before its restart. All owners may have stopped since.
 
         New trainers that have arrived before it add to `weight`, as later ones do.
         """
-        rows = self._read_rows()
-        weight += float(_compute_weights(rows)[rows["created_at"] > self._forgotten_at].sum())
+        weight += sum(self._created_weights.values())
         rows = np.frombuffer(self._rows.get(_LOST_ID, b""), _ROW_DTYPE)
         rows = rows[rows["max_base_step_count"] >= progress.step_count]
         if weight > rows["next_weight"].sum():
@@ -271,13 +274,18 @@ class TrainerTable:
 
     def _remove_trainer(self, peer_id: int) -> bytes | None:
         self._manifests.pop(peer_id, None)
+        self._created_weights.pop(peer_id, None)
         return self._rows.pop(peer_id, None)
 
     def _remove_stale_trainers(self) -> Array:
         """Return the rows that remain."""
         rows, clock = self._read_rows(), self._clock
         is_stale = clock.now >= np.maximum(rows["silent_at"], rows["received_at"] + clock.staleness_limit_s)
-        self._forgotten_at = float(rows["received_at"][is_stale].max(initial=self._forgotten_at))
+        forgotten_at = float(rows["received_at"][is_stale].max(initial=self._forgotten_at))
+        is_covered = (self._forgotten_at < rows["created_at"]) & (rows["created_at"] <= forgotten_at)
+        for peer_id in rows["peer_id"][is_covered].tolist():
+            del self._created_weights[peer_id]
+        self._forgotten_at = forgotten_at
         for peer_id in rows["peer_id"][is_stale].tolist():
             self._remove_trainer(peer_id)
         return rows[~is_stale] if is_stale.any() else rows
