@@ -54,3 +54,8 @@ A dropped subtree is retried by other aggregators. **What remains:** a parent or
 
 - **The pacing of small plain blocks stays,** from 64 members, which include sleeping phones. No peer knows how many others are awake but idle, and without the rule a trickle of updates costs four times the blocks.
 - **Full links gain nothing (H1, H3).** If one batch takes 7 rounds of its aggregator's link, `suspend` takes 8 to 20 rounds, and took 6 to 22. Of 1,050 seeds of the fault search on four commits, four missed a deadline with slow peers (541067, 542120, 543141 and 544144). In 541198, a step counted in one stripe after a change of origin, which is not traced further.
+
+## The latency table, rerun
+
+Five rows of [the table](../docs/scaling.md#latency-of-a-step) dated from before block drafts. With 100 peers and 8 stripes, the p99 in rounds went from 1.15 to 2.0 in `churn`, from 3.0 to 3.15 in `fleet_churn`, from 3.0 to 2.0 in `crash_loops`, and from 1.1 to 1.55 in `heal`.
+`dawn --rounds 60` stayed at 3.0. Each is one run of 8 rounds, or 60 for the last, and the differences were not traced.

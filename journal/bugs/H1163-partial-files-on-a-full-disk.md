@@ -11,4 +11,4 @@ Histories and profiles are logs, which grow by appends.
 
 **Test.** `tests/cli/test_full_disk.py`.
 
-**Cost.** Replacing a report needs write access to its directory, and room for both versions.
+**Cost.** Replacing a report needs write access to its directory, and room for both versions. The file must be no mount point.

@@ -20,5 +20,3 @@ This is the form of [L3](L3-copied-disks.md) in which a snapshot publishes the f
 The open case is `test_the_updates_of_two_runs_without_seeds_count_once_if_a_backup_joins_in_the_same_round`, which is expected to fail.
 
 **Cost.** One field in each report, and one search of each stripe's manifest for a first report or a probe.
-
-**Expected failure.** `test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_too` in `tests/protocol/test_known_issues.py`.

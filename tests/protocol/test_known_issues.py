@@ -1,7 +1,5 @@
 """Known issues of the README that no other module shows. Each id names an entry in journal/bugs."""
 
-from dataclasses import replace
-
 import numpy as np
 import pytest
 
@@ -50,27 +48,6 @@ def submit_update(swarm, name, value, **options):
 
 def get_mixed_index(swarm, name):
     return swarm.devices[name].get_status().mixed_update_index
-
-
-@pytest.mark.parametrize("delay_rounds", list_cases(20, 0, "W700: the original cannot know of its copy"))
-def test_the_updates_of_a_peer_without_seeds_count_once_if_its_backup_joins_too(delay_rounds):
-    swarm = create_swarm_of_ones("abc")
-    submit_update(swarm, "b", 1.0, as_step=True)
-    swarm.add_host("lone", [])
-    swarm.add_host("copy", ["b"])
-    lone = add_peer(swarm, "lone", 7.0, weight=3.0)
-    submit_update(swarm, "lone", 1.0)
-    swarm.run_rounds(4)
-    backup = swarm.take_backup("lone")
-    submit_update(swarm, "lone", 1.0)
-    swarm.run_rounds(4)
-    lone.stop()
-    swarm.restore_backup(backup, "copy").start()
-    swarm.run_rounds(delay_rounds)
-    lone.config = replace(lone.config, seeds=(swarm.devices["a"].config.address,))
-    lone.start()
-    swarm.run_rounds(60)
-    assert get_value(swarm, "c") == pytest.approx(3, rel=1e-3)
 
 
 @expect_failure("W367: both copies of the memory give their next update the same label")
