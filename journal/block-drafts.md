@@ -58,4 +58,4 @@ A dropped subtree is retried by other aggregators. **What remains:** a parent or
 ## The latency table, rerun
 
 Five rows of [the table](../docs/scaling.md#latency-of-a-step) dated from before block drafts. With 100 peers and 8 stripes, the p99 in rounds went from 1.15 to 2.0 in `churn`, from 3.0 to 3.15 in `fleet_churn`, from 3.0 to 2.0 in `crash_loops`, and from 1.1 to 1.55 in `heal`.
-`dawn --rounds 60` stayed at 3.0. Each is one run of 8 rounds, or 60 for the last, and the differences were not traced.
+`dawn --rounds 60` stayed at 3.0. Each is one run of 8 rounds, or 60 for the last, and the differences were not traced. The other three rows were rerun too, and hardly changed.
