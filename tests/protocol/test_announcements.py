@@ -8,9 +8,17 @@ import pytest
 from pushsum.accounts import recent_authors
 from pushsum.wire.messages.offers import OfferList
 from pushsum.wire.packed_offers import decode_offers
-from tests.protocol.faults import expect_failure, get_value, record_messages, set_owner
+from tests.protocol.faults import begin_transfer, expect_failure, get_value, record_messages, set_owner
 from tests.protocol.scenarios import install_settings
-from tests.protocol.support import FixedWorkload, create_swarm, get_node, list_owners, restart_peer, wait_until
+from tests.protocol.support import (
+    FixedWorkload,
+    create_swarm,
+    get_node,
+    list_owners,
+    restart_peer,
+    sum_counter,
+    wait_until,
+)
 from tests.training.simulated_peer import Phone
 
 NAMES = "abcd"
@@ -178,6 +186,31 @@ def test_an_announcement_outlasts_a_failover_while_its_trainer_is_paused(delay_r
     swarm.run_rounds(delay_rounds)
     swarm.devices["b"].pause()
     swarm.devices["owner"].stop()
+    swarm.run_rounds(15)
+    finish_jobs(swarm, "a")
+    swarm.devices["b"].resume()
+    swarm.run_rounds(3)
+    finish_jobs(swarm, "b")
+    assert get_value(swarm, "a") == pytest.approx(1)
+
+
+@pytest.mark.parametrize(
+    "is_list_lost", [False, pytest.param(True, marks=expect_failure("W1300: the successor reserves no weight"))]
+)
+def test_an_announcement_outlasts_a_restart_of_the_owner_during_a_transfer(is_list_lost):
+    swarm = start_swarm()
+    announce_steps(swarm, "ab")
+    swarm.run_rounds(2)
+    swarm.devices["b"].pause()
+    transfer_count = sum_counter(swarm, "accounts_transferred")
+    record_messages(
+        swarm,
+        lambda sender, receiver, phase: is_list_lost and sum_counter(swarm, "accounts_transferred") > transfer_count,
+    )
+    begin_transfer(swarm, "c")
+    wait_until(swarm, lambda: sum_counter(swarm, "accounts_transferred") > transfer_count)
+    swarm.network.intercept = None
+    restart_peer(swarm, "owner")
     swarm.run_rounds(15)
     finish_jobs(swarm, "a")
     swarm.devices["b"].resume()
