@@ -126,6 +126,7 @@ and some of its decisions still hold. Links from older entries into the docs may
 | | [Secret randomness](secret-randomness.md), *partly replaced* | What does the system's random source cost? |
 | | [Format libraries](format-libraries.md) | Why do signed documents keep their own DER reader? |
 | Evidence | [Simulator](simulator.md), *partly replaced* | What did seeded faults find? |
+| | [Results of the fault search](fault-search-results.md) | Which seeds still fail, and why? |
 | | [Strict checks](strict-checks.md), *partly replaced* | Which checks trusted the product, and what replaced them? |
 | | [Model check](model-check.md), *replaced* | Which orders of messages magnify an update? |
 | | [Mutation testing](mutation-testing.md), *replaced* | Which changes to the ledger does no test notice? |

@@ -23,6 +23,9 @@ after the fix of [L11](L11-suspend-during-pause.md), which is too few to exclude
 **A slow peer's `leave` after a restart** took 23 to 39 rounds in a tester's run, against 12 to 22 at ab2b2f82. Eight simulated cases with a plain update took 3.2 to 12.4 rounds against 1.4 to 9.2. Most of them waited last for the two shares of the
 rounding remainder, which the earlier release lost. The tester's figures were not reproduced, and nothing was changed.
 
+**A neighbor that vanishes after delayed replies** keeps its extended timeout, and a `leave` waits for its report. That took 11.7 rounds in [seed 50001198](../fault-search-results.md#traces), on idle links. No fix was tried.
+`test_leave_meets_its_deadline_if_a_neighbor_vanishes_after_delayed_replies` in `tests/simulation/test_slow_recovery.py` is expected to fail.
+
 ## With block drafts
 
 16 simulated peers with one stripe each save a plain update in every round, and one upload takes half a round of a link. One suspends at three different times.

@@ -27,3 +27,9 @@ def test_peers_that_stall_in_turn_make_fewer_handshakes_than_there_are_peers():
 def test_slow_trainers_converge_through_one_slow_public_peer():
     """It is not strict, since any change of the protocol alters what a seed does."""
     assert run_seed(580260).failures == {}
+
+
+@pytest.mark.xfail(reason="H3", strict=False, raises=AssertionError)
+def test_leave_meets_its_deadline_if_a_neighbor_vanishes_after_delayed_replies():
+    """It is not strict, since any change of the protocol alters what a seed does."""
+    assert run_seed(50001198).failures == {}

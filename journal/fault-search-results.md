@@ -1,0 +1,61 @@
+# Results of the fault search
+
+The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,000 seeds were planned in the default mixing and 1,000 in pairs. The counts are those at the time of writing.
+
+| Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
+|---|---|---|---|---|---|
+| Default | 50000000 | 2,500 | 8 (0.3%) | 22 | 1 |
+| Pairs | 50100000 | 0 | 0 | 8 | 5 |
+
+A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
+
+## Method
+
+`pushsum simulate --seed N [--mixing pairs]` replays a failure. Each was replayed with all deadlines raised to 300 rounds and every other check unchanged, until the seed ended or had used 100 s of CPU.
+The replay counts the bytes that are queued for each link until the missed deadline, against its capacity.
+
+The first three causes are assigned from those figures alone. They show where the time went, and not that the protocol needed those bytes. A language model read the traces of the others.
+
+| Cause | Evidence | Bug |
+|---|---|---|
+| Full relay | The busiest link is at least 80% used, and at least half of that is relayed. | [H1](bugs/H1-slow-convergence.md), [H346](bugs/H346-untraced-fault-seeds.md) |
+| Full link | The same, with less relayed | H1, [H791](bugs/H791-slow-recovery-behind-one-public-peer.md) |
+| Slow peers | No link is that full, but at least half of the peers have ten times the period and a tenth of the bandwidth. They get 6 of their own rounds. | H1 |
+| `hold` | Links are idle, and a peer is not current until all peers save another update. The search fills no batch for such a peer. | [L347](bugs/L347-limits-of-destroyed-and-absent-disks.md) |
+| Long timeout | [See below](#traces). | [H3](bugs/H3-handover-overruns.md) |
+
+For a handover, the figures are those of the peers that stay. *Rounds* is the length of each wait that missed its deadline, which is 60 for all checks but `handover progress`. A plain number means that the seed then passed all checks to its end.
+"Over" means that the replay was stopped, so that seed is **not shown to converge**.
+
+## Default mixing
+
+| Seed | Check | Peers, public, slow | Busiest link | Rounds | Cause |
+|---|---|---|---|---|---|
+| 50000207 | `progress` | 5, 1, 0 | Idle | 101 | `hold` |
+| 50000459 | `convergence` | 6, 4, 6 | 77% | 131 | Slow peers |
+| 50000767 | `progress` | 5, 2, 5 | 100%, 17% relayed | 67 | Full link |
+| 50000888 | `progress` | 6, 1, 1 | 100%, 86% relayed | 198 | Full relay |
+| 50001081 | `published` | 3, 3, 3 | 63% | 68 | Slow peers |
+| 50001198 | `handover progress` | 1, 1, 0 | Idle | 12 | Long timeout |
+| 50001653 | `progress` | 10, 7, 10 | 100%, 52% relayed | 87 | Full relay |
+| 50002532 | `progress` | 8, 1, 8 | 100%, 38% relayed | 69 | Full link |
+| 50002562† | `progress` | 7, 1, 2 | 100%, 51% relayed | 75 and 104 | Full relay |
+
+## Pairs
+
+| Seed | Check | Peers, public, slow | Busiest link | Rounds | Cause |
+|---|---|---|---|---|---|
+| 50100044† | `progress` | 7, 1, 7 | 100%, 58% relayed | 213, then over 192 | Full relay |
+| 50100066† | `progress` | 10, 1, 0 | 98%, 92% relayed | 89 | Full relay |
+| 50100101† | `progress` | 16, 1, 16 | 100%, 81% relayed | Over 236, with 6 current | Full relay |
+| 50100129† | `progress` | 8, 1, 8 | 100%, 62% relayed | 291 | Full relay |
+| 50100204† | `progress` | 8, 1, 0 | 95%, 66% relayed | 121; rest not run | Full relay |
+
+## Traces
+
+**50000207** has `hold` and restored disks. One peer has five pending updates, and is still not current after 300 rounds. When every peer saves an update after 100 rounds, it is current in the next, and the seed passes.
+That matches L347's dropped retry, although the retry itself was not located in the trace. The seed fails at the same instant on 32ea0058.
+
+**50001198** delays messages by up to 4 rounds until 6.6 rounds before a `leave`. One of the leaver's two neighbors is uninstalled as the leave begins. The leaver has measured a round trip of 20 s to it, and its estimate is still 6.8 s at the deadline.
+The extension for overloaded peers ([H2](bugs/H2-lasting-overload.md)) therefore keeps that connection open, and the leaver waits for both neighbors to report its last block. It leaves after 11.7 rounds, against a deadline of 6, and nothing is lost.
+The seed passes on 32ea0058, but the code that computes timeouts and counts those neighbors is the same there.
