@@ -52,3 +52,5 @@ Only a third of those jobs ended with all steps published, and the model moved b
 | Two cores, rounds of 2 s, 17 kills and 27 pauses | 114 of 117 |
 | One core, rounds of 3 s, no faults | 105 of 118, while blocks fell to one in 2 to 4 rounds at the peak |
 | The same with 26 kills and 46 pauses | 19 of 86, and half of the collections were empty |
+
+On 058c4109, 300 trainers ran 993 jobs in 40 rounds of 4 s on twelve shared cores, with 245 kills and 328 pauses. All 5,556 uploads were in sums of 9 or more, and 745 of the jobs ended published.

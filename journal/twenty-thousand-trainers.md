@@ -116,3 +116,18 @@ So on these cores 0.5 already kept pace with 24 trainers. In the runs with 2 Mbi
 | CPU seconds of the machine | 1,071, 925, 951 | 1,000, 1,046, 986 |
 
 The reserve is 3% of these trainers, and so sets the p99. 20,000 were not run again.
+
+## After the last fixes
+
+The same trainers ran alternately for 20 rounds, with an outage of a tenth and the owner in round 8, on 32 cores that ran nothing else. In every run, all peers agreed with each other and with the receipts, and no step was unpublished, dropped or exposed.
+
+| | 5d7e3ba0 | 058c4109 |
+|---|---|---|
+| A fast peer's steps a round, in each run | 0.98, 0.98, 0.99 | 0.97, 0.98, 0.97 |
+| The model's move, in steps | 17.88, 17.98, 17.94 | 17.73, 17.89, 17.78 |
+| Latency p99 in rounds 17 and 18; in the last | 1.1 to 1.4; 1.0 to 1.1 | 1.9 to 2.1; 3.1 |
+| MB that a peer sent while training | 3.72, 3.84, 3.73 | 3.87, 3.95, 3.89 |
+| Syncs of all peers, in thousands | 62, 62, 62 | 76, 77, 77 |
+| CPU seconds of the machine | 1,381, 1,231, 1,183 | 1,338, 1,220, 1,208 |
+
+The fixes thus cost about 1% of the steps, 4% more bytes and 24% more syncs. We did not measure which fix costs what.

@@ -11,3 +11,5 @@
 **Cost.** One more field in the record of an announcement.
 
 **Test.** `test_a_new_announcement_does_not_renew_the_base_of_an_expired_one` in `tests/protocol/test_announcements.py`.
+
+**Limit.** A second tester saw the old base pass if the application announced 0 after the expiry, restarted, and announced again. That has no test, and was not traced.
