@@ -265,6 +265,31 @@ def test_lenders_that_wait_and_step_rarely_do_not_starve_a_slow_trainer(monkeypa
     assert are_published(swarm, [slow]) and sum_counter(swarm, "exposed_uploads") == 0
 
 
+@pytest.mark.parametrize(
+    "has_restarts", [False, pytest.param(True, marks=expect_failure("H1290: each loan ends when its lenders restart"))]
+)
+def test_lenders_in_short_sessions_do_not_starve_a_slow_trainer(monkeypatch, has_restarts):
+    swarm, (slow, *fast) = create_fleet(10, small_batch_policy="hold")
+    classify_as_slow(monkeypatch, swarm, [slow])
+    train_rounds(swarm, fast, 1)
+    advance_batch = BatchTask.advance
+
+    def delay_loans(task):
+        clock = task._context.clock
+        if not task._lenders or clock.is_due(task._state_started_at + 7 * clock.period_s):
+            advance_batch(task)
+
+    monkeypatch.setattr(BatchTask, "advance", delay_loans)
+    submit_ones(swarm, slow, as_step=True)
+    for round_index in range(36):
+        if has_restarts:
+            restart_peer(swarm, fast[round_index % len(fast)])
+        for name in fast:
+            submit_ones(swarm, name, as_step=True)
+        swarm.run_rounds(1)
+    assert are_published(swarm, [slow])
+
+
 def count_pending(swarm, names):
     return sum(len(swarm.devices[name].state.pending_steps) for name in names)
 
