@@ -32,3 +32,26 @@ The long waits were in the two nights in which other scripts took the most CPU. 
 | An export with an ambiguous template | It is refused and writes nothing, which the script did not expect. With the `config.json` that the error names, the frozen tensor is unchanged. |
 | A load before a warm-up step | Its setup calls `Trainer.suspend()` 0.3 s after a new swarm's start, which returns False. An account's first step block waits about 1 s for other trainers, so the call needs 0.7 to 0.8 s, against 0.2 s in 0.5. With a longer timeout, the script passes. |
 | Recovery from an overload | Its baseline was overloaded by the other scripts. On bc006824 with two cores of its own, the swarm recovers in 15 rounds, where 30 are allowed. |
+
+## The record check of the final source
+
+A language model ran real peers on the source of 058c4109, recorded every request and reply, and checked the record twice: with an earlier tester's checker, and with its own for coefficients, waits and exposed uploads.
+Its own detected nine of nine planted faults, such as a doubled update, a wait without its update, and a step that is published alone.
+
+**Runs.** 17 runs had 4,686 updates, 18,240 estimates and 924 faults: kills, pauses, partitions, dropped packets, power loss on ext4, full disks, restores, leaves and uninstalls.
+They had steps, plain updates or both, in long runs or short jobs; one used `hold`, and one pairs. Four had 34 to 44 members and slow links, three of them with 8 stripes. Two further runs called `run_training_job` on 12 phones.
+
+**Result.** No confirmed update was missing at the end, and none counted twice or negatively. All peers agreed, and every audit was exact. No step was exposed in a swarm of 32 or under `hold`.
+Where two estimates showed a sum of under 8 authors, all 1,818 updates that could be checked had counted in `exposed_uploads` or `unconnected_uploads`.
+
+| Flag | Trace |
+|---|---|
+| 337 of 3,462 final steps differ from their exact receipts by over 1% | The listed [W1240](bugs/W1240-merges-rescale-final-steps.md). Each changed after its publication, or overlapped a merge. Four were traced by hand. The smallest kept a tenth. |
+| Six updates left current estimates for up to 10 rounds, in one run | **New:** [W1291](bugs/W1291-retried-update-drops-out-while-its-author-sleeps.md) |
+| 6 waits of over 12 rounds on slow links, among short jobs | **New:** [H1290](bugs/H1290-slow-trainer-among-short-jobs.md). One more under `hold` was not traced. |
+| 11 such waits in pairs, of up to 41 rounds, and one while owners were killed in each round | The limit of 12 rounds is the checker's, and no promise. Only two were read in detail. |
+| 5 such waits, and a late job, while the tester ran three swarms on one core | None recurred with the same seeds on a free core. |
+| A joined model counted 5% too much in a first estimate | An error of the check: that stripe had nine of the ten joins. |
+
+**Limits.** Runs lasted 45 to 150 rounds, with up to 262,144 parameters, on four busy cores. Late joins widen the range that a coefficient may have. 393 updates in small sums could not be checked, mostly since their authors restarted first.
+The check sees only published sums, and not an aggregator's. It covers no budgets, sparse rows, generations, upgrades, metrics or NAT.

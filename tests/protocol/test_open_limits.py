@@ -3,12 +3,12 @@
 import numpy as np
 import pytest
 
-from pushsum.testing.simulator.swarm_checks import measure_worst_errors, wait_for_convergence
+from pushsum.testing.simulator.swarm_checks import complete_handover, measure_worst_errors, wait_for_convergence
 from pushsum.testing.simulator.traffic import find_body
 from pushsum.wire.messages import PieceCall
 from pushsum.wire.messages.calls import CallReply
 from pushsum.wire.messages.handover import RemainderShare
-from tests.protocol.faults import drop_messages, expect_failure, get_value, set_owner, wait_for_phase
+from tests.protocol.faults import drop_messages, expect_failure, get_value, record_messages, set_owner, wait_for_phase
 from tests.protocol.support import FixedWorkload, add_peer, create_swarm, restart_peer, submit_update, wait_until
 
 
@@ -30,6 +30,33 @@ def test_an_update_that_was_retried_past_a_destroyed_owner_becomes_final():
     swarm.destroy_disk("a")
     swarm.run_rounds(30)
     assert swarm.devices["c"].get_receipt(receipt.update_id).is_final
+
+
+@pytest.mark.parametrize(
+    "is_suspended",
+    [False, pytest.param(True, marks=expect_failure("W1291: only its author can upload the update of a void sum"))],
+)
+def test_a_published_retry_stays_in_the_estimate_when_its_first_owner_returns(is_suspended):
+    swarm = create_swarm("abcxy", stripe_count=1)
+    set_owner(swarm, "a")
+    record_messages(swarm, lambda sender, receiver, phase: phase == "upload" and sender in "xy")
+    logs = [swarm.devices[name].state.replica.logs for name in "xy"]
+    submit_update(swarm, "x", 5.0)
+    submit_update(swarm, "y", 10.0)
+    wait_until(swarm, lambda: all(any(each.slots for each in log[0].entries) for log in logs))
+    # The owner alone gets a block with the update of "x", and both updates are then retried in one sum.
+    swarm.devices["y"].stop()
+    record_messages(swarm, lambda sender, receiver, phase: phase == "block")
+    wait_until(swarm, lambda: get_value(swarm, "a") > 1.5, 30)
+    swarm.devices["a"].stop()
+    swarm.network.intercept = None
+    swarm.devices["y"].start()
+    wait_for_convergence(swarm)
+    if is_suspended:
+        complete_handover(swarm, "y", is_permanent=False)
+    swarm.devices["a"].start()
+    swarm.run_rounds(20)
+    assert get_value(swarm, "b") == pytest.approx(4.0, rel=1e-3)
 
 
 @expect_failure("W344: two members cannot tell a partition from the end of all others")
