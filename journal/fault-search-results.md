@@ -4,8 +4,8 @@ The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,0
 
 | Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
 |---|---|---|---|---|---|
-| Default | 50000000 | 2,500 | 8 (0.3%) | 22 | 1 |
-| Pairs | 50100000 | 0 | 0 | 8 | 5 |
+| Default | 50000000 | 4,200 | 12 (0.3%) | 23 | 3 |
+| Pairs | 50100000 | 200 | 6 (3.0%) | 7 | 1 |
 
 A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
 
@@ -39,16 +39,24 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50001198 | `handover progress` | 1, 1, 0 | Idle | 12 | Long timeout |
 | 50001653 | `progress` | 10, 7, 10 | 100%, 52% relayed | 87 | Full relay |
 | 50002532 | `progress` | 8, 1, 8 | 100%, 38% relayed | 69 | Full link |
-| 50002562† | `progress` | 7, 1, 2 | 100%, 51% relayed | 75 and 104 | Full relay |
+| 50002562 | `progress` | 7, 1, 2 | 100%, 51% relayed | 75 and 104 | Full relay |
+| 50002792 | `convergence` | 6, 6, 6 | 98% | 65 | Full link |
+| 50003330 | `step receipt` | 5, 2, 0 | Idle | Over 0 | Not traced |
+| 50003790 | `step progress` |  |  | No deadline | Not traced |
+| 50004200† | `progress` | 14, 1, 4 | 100%, 73% relayed | 122; rest not run | Full relay |
+| 50004226† | `step weight` |  |  | Not replayed | Not traced |
+| 50004474† | `step stripes` |  |  | Not replayed | Not traced |
 
 ## Pairs
 
 | Seed | Check | Peers, public, slow | Busiest link | Rounds | Cause |
 |---|---|---|---|---|---|
-| 50100044† | `progress` | 7, 1, 7 | 100%, 58% relayed | 213, then over 192 | Full relay |
-| 50100066† | `progress` | 10, 1, 0 | 98%, 92% relayed | 89 | Full relay |
-| 50100101† | `progress` | 16, 1, 16 | 100%, 81% relayed | Over 236, with 6 current | Full relay |
-| 50100129† | `progress` | 8, 1, 8 | 100%, 62% relayed | 291 | Full relay |
+| 50100044 | `progress` | 7, 1, 7 | 100%, 58% relayed | 213 and 330 | Full relay |
+| 50100066 | `progress` | 10, 1, 0 | 98%, 92% relayed | 89 | Full relay |
+| 50100101 | `progress` | 16, 1, 16 | 100%, 81% relayed | 394 and 221 | Full relay |
+| 50100129 | `progress` | 8, 1, 8 | 100%, 62% relayed | 291 | Full relay |
+| 50100186 | `progress` | 8, 3, 0 | 82%, 64% relayed | 72 | Full relay |
+| 50100195 | `progress` | 8, 1, 5 | 74% | Replay unfinished | Not traced |
 | 50100204† | `progress` | 8, 1, 0 | 95%, 66% relayed | 121; rest not run | Full relay |
 
 ## Traces
