@@ -4,14 +4,14 @@ The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,0
 
 | Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
 |---|---|---|---|---|---|
-| Default | 50000000 | 4,200 | 12 (0.3%) | 23 | 3 |
-| Pairs | 50100000 | 200 | 6 (3.0%) | 7 | 1 |
+| Default | 50000000 | 4,500 | 15 (0.3%) | 24 | 0 |
+| Pairs | 50100000 | 300 | 7 (2.3%) | 6 | 2 |
 
 A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
 
 ## Method
 
-`pushsum simulate --seed N [--mixing pairs]` replays a failure. Each was replayed with all deadlines raised to 300 rounds and every other check unchanged, until the seed ended or had used 100 s of CPU.
+`pushsum simulate --seed N [--mixing pairs]` replays a failure. Each was replayed with all deadlines raised to 300 rounds and every other check unchanged, until the seed ended or had used 100 s of CPU. 50100044 and 50100101 then got 2,000 rounds.
 The replay counts the bytes that are queued for each link until the missed deadline, against its capacity.
 
 The first three causes are assigned from those figures alone. They show where the time went, and not that the protocol needed those bytes. A language model read the traces of the others.
@@ -41,11 +41,11 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50002532 | `progress` | 8, 1, 8 | 100%, 38% relayed | 69 | Full link |
 | 50002562 | `progress` | 7, 1, 2 | 100%, 51% relayed | 75 and 104 | Full relay |
 | 50002792 | `convergence` | 6, 6, 6 | 98% | 65 | Full link |
-| 50003330 | `step receipt` | 5, 2, 0 | Idle | Over 0 | Not traced |
-| 50003790 | `step progress` |  |  | No deadline | Not traced |
-| 50004200† | `progress` | 14, 1, 4 | 100%, 73% relayed | 122; rest not run | Full relay |
-| 50004226† | `step weight` |  |  | Not replayed | Not traced |
-| 50004474† | `step stripes` |  |  | Not replayed | Not traced |
+| 50003330 | `step receipt` |  |  | No deadline | A wrong scale, [W1310](bugs/W1310-exact-scale-after-uploads-of-a-copy.md) |
+| 50003790 | `step progress` |  |  | Not replayed | Not traced |
+| 50004200 | `progress` | 14, 1, 4 | 100%, 73% relayed | 122; rest not run | Full relay |
+| 50004226 | `step weight` |  |  | No deadline | An error of the oracle, [W1312](bugs/W1312-oracle-forgets-an-announcement.md) |
+| 50004474 | `step stripes` |  |  | No deadline | A step in one stripe, [W1311](bugs/W1311-lagging-author-drops-uploaded-first-steps.md) |
 
 ## Pairs
 
@@ -56,8 +56,10 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50100101 | `progress` | 16, 1, 16 | 100%, 81% relayed | 394 and 221 | Full relay |
 | 50100129 | `progress` | 8, 1, 8 | 100%, 62% relayed | 291 | Full relay |
 | 50100186 | `progress` | 8, 3, 0 | 82%, 64% relayed | 72 | Full relay |
-| 50100195 | `progress` | 8, 1, 5 | 74% | Replay unfinished | Not traced |
-| 50100204† | `progress` | 8, 1, 0 | 95%, 66% relayed | 121; rest not run | Full relay |
+| 50100195 | `progress` | 8, 1, 5 | 74% | Over 200, with 4 current | Not traced |
+| 50100204 | `progress` | 8, 1, 0 | 95%, 66% relayed | 121; rest not run | Full relay |
+| 50100332† | `progress` |  |  | Not replayed | Not traced |
+| 50100550† | `progress` |  |  | Not replayed | Not traced |
 
 ## Traces
 
