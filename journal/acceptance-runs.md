@@ -33,6 +33,19 @@ The long waits were in the two nights in which other scripts took the most CPU. 
 | A load before a warm-up step | Its setup calls `Trainer.suspend()` 0.3 s after a new swarm's start, which returns False. An account's first step block waits about 1 s for other trainers, so the call needs 0.7 to 0.8 s, against 0.2 s in 0.5. With a longer timeout, the script passes. |
 | Recovery from an overload | Its baseline was overloaded by the other scripts. On bc006824 with two cores of its own, the swarm recovers in 15 rounds, where 30 are allowed. |
 
+## After the last fix
+
+The same scripts ran once on 058c4109, with new seeds and cores of their own, beside a fault search of idle priority.
+
+| Check | Result |
+|---|---|
+| The week, in rounds of 3 s | It passed. None of 2,573 marked updates is wrong, and the largest coefficient is 1.001. None of 5,184 waits timed out, and the longest took 4.4 rounds. |
+| Fault cases in the default mixing | 14 of 14 pass, some with an update that never became final (L347). |
+| Fault cases in pairs | 11 of 14 pass, the case of snapshots with L3. Two had not settled after 60 rounds, the bridge and the line; they were not traced again. For restores, the checker reports 51 coefficients above 1, and a corrected copy none. |
+| Reproductions | 151 of 154 pass, the export and the warm-up with the corrections above. The others are P1, P821 and K10. The ten trainers beside a slow one wait 6.3 rounds. |
+
+The original checker's fit of a partial adoption in pairs is ill-conditioned. A second language model checked the corrected fit, which detected 12 of 12 planted errors of 1 to 3%.
+
 ## The record check of the final source
 
 A language model ran real peers on the source of 058c4109, recorded every request and reply, and checked the record twice: with an earlier tester's checker, and with its own for coefficients, waits and exposed uploads.
