@@ -4,8 +4,8 @@ The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,0
 
 | Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
 |---|---|---|---|---|---|
-| Default | 50000000 | 4,500 | 15 (0.3%) | 24 | 0 |
-| Pairs | 50100000 | 300 | 7 (2.3%) | 6 | 2 |
+| Default | 50000000 | 5,800 | 19 (0.3%) | 24 | 4 |
+| Pairs | 50100000 | 400 | 9 (2.2%) | 6 | 2 |
 
 A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
 
@@ -42,10 +42,18 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50002562 | `progress` | 7, 1, 2 | 100%, 51% relayed | 75 and 104 | Full relay |
 | 50002792 | `convergence` | 6, 6, 6 | 98% | 65 | Full link |
 | 50003330 | `step receipt` |  |  | No deadline | A wrong scale, [W1310](bugs/W1310-exact-scale-after-uploads-of-a-copy.md) |
-| 50003790 | `step progress` |  |  | Not replayed | Not traced |
+| 50003790 | `step progress` | 6, 1, 2 | 100%, 77% relayed | 71 | Full relay |
 | 50004200 | `progress` | 14, 1, 4 | 100%, 73% relayed | 122; rest not run | Full relay |
 | 50004226 | `step weight` |  |  | No deadline | An error of the oracle, [W1312](bugs/W1312-oracle-forgets-an-announcement.md) |
 | 50004474 | `step stripes` |  |  | No deadline | A step in one stripe, [W1311](bugs/W1311-lagging-author-drops-uploaded-first-steps.md) |
+| 50004916† | `progress` | 13, 1, 13 | 100%, 71% relayed | Over 60, with 1 current | Full relay |
+| 50005478 | `saved` |  |  | No deadline | Not traced |
+| 50005633 | `step stripes` | 4, 1, 4 | 12% | Over 5, with 0 current | Not traced |
+| 50005670 | `progress` | 15, 1, 4 | 100%, 80% relayed | 124 | Full relay |
+| 50005833 | `convergence` |  |  | Not replayed | Not traced |
+| 50006080† | `convergence` |  |  | Not replayed | Not traced |
+| 50006108† | `progress` |  |  | Not replayed | Not traced |
+| 50006257† | `step receipt` |  |  | No deadline | Not traced |
 
 ## Pairs
 
@@ -58,8 +66,10 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50100186 | `progress` | 8, 3, 0 | 82%, 64% relayed | 72 | Full relay |
 | 50100195 | `progress` | 8, 1, 5 | 74% | Over 200, with 4 current | Not traced |
 | 50100204 | `progress` | 8, 1, 0 | 95%, 66% relayed | 121; rest not run | Full relay |
-| 50100332† | `progress` |  |  | Not replayed | Not traced |
-| 50100550† | `progress` |  |  | Not replayed | Not traced |
+| 50100332 | `progress` | 10, 10, 10 | 70% | 152 | Slow peers |
+| 50100394 | `progress` | 8, 8, 0 | 45% | 63 | Not traced |
+| 50100431† | `progress` | 14, 1, 0 | 99%, 89% relayed | 139, then over 84 | Full relay |
+| 50100550† | `progress` | 8, 8, 2 | 73% | 195 | Not traced |
 
 ## Traces
 
