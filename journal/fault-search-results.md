@@ -4,8 +4,8 @@ The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,0
 
 | Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
 |---|---|---|---|---|---|
-| Default | 50000000 | 5,800 | 19 (0.3%) | 24 | 4 |
-| Pairs | 50100000 | 400 | 9 (2.2%) | 6 | 2 |
+| Default | 50000000 | 6,000 | 21 (0.4%) | 23 | 3 |
+| Pairs | 50100000 | 400 | 9 (2.2%) | 7 | 2 |
 
 A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
 
@@ -25,7 +25,7 @@ The first three causes are assigned from those figures alone. They show where th
 | Long timeout | [See below](#traces). | [H3](bugs/H3-handover-overruns.md) |
 
 For a handover, the figures are those of the peers that stay. *Rounds* is the length of each wait that missed its deadline, which is 60 for all checks but `handover progress`. A plain number means that the seed then passed all checks to its end.
-"Over" means that the replay was stopped, so that seed is **not shown to converge**.
+"Over" means that the replay was stopped, so that seed is **not shown to converge**. "Not traced" means that no cause above fits the figures, or that there are none, and that nobody read the trace.
 
 ## Default mixing
 
@@ -46,14 +46,15 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50004200 | `progress` | 14, 1, 4 | 100%, 73% relayed | 122; rest not run | Full relay |
 | 50004226 | `step weight` |  |  | No deadline | An error of the oracle, [W1312](bugs/W1312-oracle-forgets-an-announcement.md) |
 | 50004474 | `step stripes` |  |  | No deadline | A step in one stripe, [W1311](bugs/W1311-lagging-author-drops-uploaded-first-steps.md) |
-| 50004916† | `progress` | 13, 1, 13 | 100%, 71% relayed | Over 60, with 1 current | Full relay |
-| 50005478 | `saved` |  |  | No deadline | Not traced |
-| 50005633 | `step stripes` | 4, 1, 4 | 12% | Over 5, with 0 current | Not traced |
+| 50004916 | `progress` | 13, 1, 13 | 100%, 71% relayed | Over 60, with 1 current | Full relay |
+| 50005478 | `saved` |  |  | No deadline | Probably an error of the oracle, [W1314](bugs/W1314-replay-check-compares-encodings.md) |
+| 50005633 | `step stripes` |  |  | No deadline | A step in one stripe, [W1313](bugs/W1313-copy-publishes-dropped-step-in-one-stripe.md) |
 | 50005670 | `progress` | 15, 1, 4 | 100%, 80% relayed | 124 | Full relay |
-| 50005833 | `convergence` |  |  | Not replayed | Not traced |
-| 50006080† | `convergence` |  |  | Not replayed | Not traced |
-| 50006108† | `progress` |  |  | Not replayed | Not traced |
-| 50006257† | `step receipt` |  |  | No deadline | Not traced |
+| 50005833 | `convergence` | 3, 3, 3 | 86% | 61 | Full link |
+| 50006080† | `convergence` | 5, 1, 1 | 97% | 64 | Full link |
+| 50006108† | `progress` | 6, 6, 6 | 100%, 52% relayed | 124 | Full relay |
+| 50006257 | `step receipt` |  |  | No deadline | A wrong scale, [W1310](bugs/W1310-exact-scale-after-uploads-of-a-copy.md) |
+| 50007004† | `convergence` |  |  | Not replayed | Not traced |
 
 ## Pairs
 
