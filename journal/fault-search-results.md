@@ -1,11 +1,11 @@
 # Results of the fault search
 
-The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,000 seeds were planned in the default mixing and 1,000 in pairs. The counts are those at the time of writing.
+The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,000 seeds were planned in the default mixing and 1,000 in pairs. It had not finished when this was written, and later failures are not listed.
 
 | Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
 |---|---|---|---|---|---|
-| Default | 50000000 | 6,000 | 21 (0.4%) | 23 | 3 |
-| Pairs | 50100000 | 400 | 9 (2.2%) | 7 | 2 |
+| Default | 50000000 | 7,300 | 25 (0.3%) | 23 | 1 |
+| Pairs | 50100000 | 500 | 12 (2.4%) | 7 | 4 |
 
 A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
 
@@ -51,10 +51,12 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50005633 | `step stripes` |  |  | No deadline | A step in one stripe, [W1313](bugs/W1313-copy-publishes-dropped-step-in-one-stripe.md) |
 | 50005670 | `progress` | 15, 1, 4 | 100%, 80% relayed | 124 | Full relay |
 | 50005833 | `convergence` | 3, 3, 3 | 86% | 61 | Full link |
-| 50006080† | `convergence` | 5, 1, 1 | 97% | 64 | Full link |
-| 50006108† | `progress` | 6, 6, 6 | 100%, 52% relayed | 124 | Full relay |
+| 50006080 | `convergence` | 5, 1, 1 | 97% | 64 | Full link |
+| 50006108 | `progress` | 6, 6, 6 | 100%, 52% relayed | 124 | Full relay |
 | 50006257 | `step receipt` |  |  | No deadline | A wrong scale, [W1310](bugs/W1310-exact-scale-after-uploads-of-a-copy.md) |
-| 50007004† | `convergence` |  |  | Not replayed | Not traced |
+| 50007004 | `convergence` | 9, 1, 9 | 100%, 57% relayed | 170 | Full relay |
+| 50007465 | `convergence` | 4, 1, 2 | Idle | Over 300 | Slow peers |
+| 50007670† | `step progress` |  |  | Not replayed | Not traced |
 
 ## Pairs
 
@@ -69,8 +71,13 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50100204 | `progress` | 8, 1, 0 | 95%, 66% relayed | 121; rest not run | Full relay |
 | 50100332 | `progress` | 10, 10, 10 | 70% | 152 | Slow peers |
 | 50100394 | `progress` | 8, 8, 0 | 45% | 63 | Not traced |
-| 50100431† | `progress` | 14, 1, 0 | 99%, 89% relayed | 139, then over 84 | Full relay |
-| 50100550† | `progress` | 8, 8, 2 | 73% | 195 | Not traced |
+| 50100431 | `progress` | 14, 1, 0 | 99%, 89% relayed | 139, then over 84 | Full relay |
+| 50100472† | `conservation` | 8, 1, 0 | 71%, 61% relayed | 74 and 66 | [A late divisor](#traces); its cause is not traced |
+| 50100480† | `progress` | 13, 1, 13 | 100%, 64% relayed | Replay unfinished | Full relay |
+| 50100536† | `conservation` | 8, 1, 0 | 67%, 65% relayed | 79 | [A late divisor](#traces); its cause is not traced |
+| 50100550 | `progress` | 8, 8, 2 | 73% | 195 | Not traced |
+| 50100596 | `progress` | 12, 1, 0 | 99%, 80% relayed | 70; rest not run | Full relay |
+| 50100721† | `convergence` | 3, 1, 2 | 97%, 73% relayed | Replay unfinished | Full relay |
 
 ## Traces
 
@@ -80,3 +87,6 @@ That matches L347's dropped retry, although the retry itself was not located in 
 **50001198** delays messages by up to 4 rounds until 6.6 rounds before a `leave`. One of the leaver's two neighbors is uninstalled as the leave begins. The leaver has measured a round trip of 20 s to it, and its estimate is still 6.8 s at the deadline.
 The extension for overloaded peers ([H2](bugs/H2-lasting-overload.md)) therefore keeps that connection open, and the leaver waits for both neighbors to report its last block. It leaves after 11.7 rounds, against a deadline of 6, and nothing is lost.
 The seed passes on 32ea0058, but the code that computes timeouts and counts those neighbors is the same there.
+
+**50100472 and 50100536** mix in pairs. All peers are current after about 43 rounds, with a divisor that is too low by 2.7e-4 and 1.3e-4 of itself, against a tolerance of 1e-4. It stays so for 30 and 37 rounds, and then passes, as do both seeds.
+They were not run on 32ea0058.
