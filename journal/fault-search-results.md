@@ -4,8 +4,8 @@ The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,0
 
 | Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
 |---|---|---|---|---|---|
-| Default | 50000000 | 7,300 | 25 (0.3%) | 23 | 1 |
-| Pairs | 50100000 | 500 | 12 (2.4%) | 7 | 4 |
+| Default | 50000000 | 7,400 | 25 (0.3%) | 24 | 1 |
+| Pairs | 50100000 | 600 | 14 (2.3%) | 6 | 3 |
 
 A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
 
@@ -55,7 +55,7 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50006108 | `progress` | 6, 6, 6 | 100%, 52% relayed | 124 | Full relay |
 | 50006257 | `step receipt` |  |  | No deadline | A wrong scale, [W1310](bugs/W1310-exact-scale-after-uploads-of-a-copy.md) |
 | 50007004 | `convergence` | 9, 1, 9 | 100%, 57% relayed | 170 | Full relay |
-| 50007465 | `convergence` | 4, 1, 2 | Idle | Over 300 | Slow peers |
+| 50007465 | `convergence` | 4, 1, 2 | Idle | Over 300 | A missing update, [L1315](bugs/L1315-update-of-a-copied-leaver-stays-missing.md); its cause is not traced |
 | 50007670† | `step progress` |  |  | Not replayed | Not traced |
 
 ## Pairs
@@ -72,12 +72,13 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50100332 | `progress` | 10, 10, 10 | 70% | 152 | Slow peers |
 | 50100394 | `progress` | 8, 8, 0 | 45% | 63 | Not traced |
 | 50100431 | `progress` | 14, 1, 0 | 99%, 89% relayed | 139, then over 84 | Full relay |
-| 50100472† | `conservation` | 8, 1, 0 | 71%, 61% relayed | 74 and 66 | [A late divisor](#traces); its cause is not traced |
-| 50100480† | `progress` | 13, 1, 13 | 100%, 64% relayed | Replay unfinished | Full relay |
+| 50100472 | `conservation` | 8, 1, 0 | 71%, 61% relayed | 74 and 66 | [A late divisor](#traces); its cause is not traced |
+| 50100480 | `progress` | 13, 1, 13 | 100%, 64% relayed | Replay unfinished | Full relay |
 | 50100536† | `conservation` | 8, 1, 0 | 67%, 65% relayed | 79 | [A late divisor](#traces); its cause is not traced |
 | 50100550 | `progress` | 8, 8, 2 | 73% | 195 | Not traced |
 | 50100596 | `progress` | 12, 1, 0 | 99%, 80% relayed | 70; rest not run | Full relay |
 | 50100721† | `convergence` | 3, 1, 2 | 97%, 73% relayed | Replay unfinished | Full relay |
+| 50100733† | `progress` |  |  | Not replayed | Not traced |
 
 ## Traces
 

@@ -4,7 +4,14 @@ import pytest
 
 from pushsum.testing.simulator.fault_search import run_seed
 
-BUG_IDS_BY_SEED = {50003330: "W1310", 50004474: "W1311", 50004226: "W1312", 50005633: "W1313", 50005478: "W1314"}
+BUG_IDS_BY_SEED = {
+    50003330: "W1310",
+    50004474: "W1311",
+    50004226: "W1312",
+    50005633: "W1313",
+    50005478: "W1314",
+    50007465: "L1315",
+}
 
 
 @pytest.mark.parametrize(
