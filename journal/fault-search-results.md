@@ -1,13 +1,11 @@
 # Results of the fault search
 
-The search ran on 058c4109 with the default faults, in batches of 50 seeds. 10,000 seeds were planned in the default mixing and 1,000 in pairs. It had not finished when this was written, and later failures are not listed.
+The search ran on 058c4109 with the default faults.
 
-| Mixing | First seed | Seeds in finished batches | Of which failed | Unfinished batches | Failures in those so far (†) |
-|---|---|---|---|---|---|
-| Default | 50000000 | 7,400 | 25 (0.3%) | 24 | 1 |
-| Pairs | 50100000 | 600 | 14 (2.3%) | 6 | 3 |
-
-A seed that misses a deadline runs long, and its batch finishes late, so these rates are probably too low.
+| Mixing | First seed | Seeds | Of which failed |
+|---|---|---|---|
+| Default | 50000000 | 10,000 | 31 (0.3%) |
+| Pairs | 50100000 | 1,000 | 22 (2.2%) |
 
 ## Method
 
@@ -55,8 +53,13 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50006108 | `progress` | 6, 6, 6 | 100%, 52% relayed | 124 | Full relay |
 | 50006257 | `step receipt` |  |  | No deadline | A wrong scale, [W1310](bugs/W1310-exact-scale-after-uploads-of-a-copy.md) |
 | 50007004 | `convergence` | 9, 1, 9 | 100%, 57% relayed | 170 | Full relay |
-| 50007465 | `convergence` | 4, 1, 2 | Idle | Over 300 | A missing update, [L1315](bugs/L1315-update-of-a-copied-leaver-stays-missing.md); its cause is not traced |
-| 50007670† | `step progress` |  |  | Not replayed | Not traced |
+| 50007465 | `convergence` | 4, 1, 2 | Idle | Over 300 | A missing update whose holder is stopped, [L1315](bugs/L1315-leavers-update-waits-for-its-successor.md) |
+| 50007670 | `step progress` | 5, 1, 5 | 100%, 58% relayed | 80 | Full relay |
+| 50008262 | `progress` | 8, 1, 4 | 100%, 68% relayed | 105 | Full relay |
+| 50008269 | `progress` | 40, 1, 0 | 99% | 73 and 65 | Full link |
+| 50008488 | `step receipt` |  |  | No deadline | A wrong scale after a copy, like [W1310](bugs/W1310-exact-scale-after-uploads-of-a-copy.md); also on 32ea0058 |
+| 50008577 | `step weight` |  |  | No deadline | A power loss during the save of an announced step, like [W1312](bugs/W1312-oracle-forgets-an-announcement.md); also on 32ea0058 |
+| 50009906 | `progress` | 16, 1, 9 | 100%, 69% relayed | 67 | Full relay |
 
 ## Pairs
 
@@ -74,11 +77,16 @@ For a handover, the figures are those of the peers that stay. *Rounds* is the le
 | 50100431 | `progress` | 14, 1, 0 | 99%, 89% relayed | 139, then over 84 | Full relay |
 | 50100472 | `conservation` | 8, 1, 0 | 71%, 61% relayed | 74 and 66 | [A late divisor](#traces); its cause is not traced |
 | 50100480 | `progress` | 13, 1, 13 | 100%, 64% relayed | Replay unfinished | Full relay |
-| 50100536† | `conservation` | 8, 1, 0 | 67%, 65% relayed | 79 | [A late divisor](#traces); its cause is not traced |
+| 50100536 | `conservation` | 8, 1, 0 | 67%, 65% relayed | 79 | [A late divisor](#traces); its cause is not traced |
 | 50100550 | `progress` | 8, 8, 2 | 73% | 195 | Not traced |
 | 50100596 | `progress` | 12, 1, 0 | 99%, 80% relayed | 70; rest not run | Full relay |
-| 50100721† | `convergence` | 3, 1, 2 | 97%, 73% relayed | Replay unfinished | Full relay |
-| 50100733† | `progress` |  |  | Not replayed | Not traced |
+| 50100721 | `convergence` | 3, 1, 2 | 97%, 73% relayed | Replay unfinished | Full relay |
+| 50100733 | `progress` | 14, 1, 0 | 100%, 73% relayed | 149, then over 100 | Full relay |
+| 50100773 | `progress` | 16, 16, 0 | 65%, 32% relayed | 64 | Not traced |
+| 50100949 | `progress` | 5, 1, 5 | 86%, 42% relayed | 74 and 61 | Full link |
+| 50100961 | `convergence` | 5, 5, 4 | 74% | 103 | Not traced |
+| 50100964 | `progress` | 14, 1, 1 | 97%, 85% relayed | 163; rest not run | Full relay |
+| 50100997 | `conservation` | 7, 2, 7 | 60% | 67 | A divisor that is off by 1.2e-4; its cause is not traced |
 
 ## Traces
 
